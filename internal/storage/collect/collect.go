@@ -107,8 +107,8 @@ func (col *Collector) Unlabelled() (owners []uint64) {
 	return owners
 }
 
-// LabelAll labels every file here that has been committed, those of open holdings too. It returns the holdings of the
-// owners for which it can't, as when a page of a manifest is out of reach.
+// LabelAll labels every committed file on this node, even those of open ingests.
+// It returns the holdings whose files it could not label, as when a page of their manifest is out of reach.
 func (col *Collector) LabelAll(ctx context.Context) (ungrouped []*version.Holding, _ error) {
 	failed, _ := col.Settle(ctx, col.Unlabelled(), true) // the collector reports why
 	for ids := range slices.Chunk(failed, upkeep.OwnersAtOnce) {
@@ -123,7 +123,8 @@ func (col *Collector) LabelAll(ctx context.Context) (ungrouped []*version.Holdin
 	return ungrouped, nil
 }
 
-// LabelOrMark is LabelAll before groups are copied. The files that stay unlabelled will miss that, so their versions are marked as degraded.
+// LabelOrMark is LabelAll for a caller that is about to copy groups. Unlabelled files would miss that copying,
+// so it marks their versions as degraded. It reports whether every file has a label.
 func (col *Collector) LabelOrMark(ctx context.Context) (all bool, _ error) {
 	ungrouped, err := col.LabelAll(ctx)
 	return err == nil && len(ungrouped) == 0, cmp.Or(err, col.env.MarkDegraded(ctx, ungrouped))
@@ -139,8 +140,8 @@ func (col *Collector) Collect(ctx context.Context) error {
 	return err
 }
 
-// Settle labels or deletes the files of some owners, and returns those with which it failed.
-// Unless open is set, it leaves alone the open holdings that are still being added to.
+// Settle labels the files of some owners that a holding keeps, and deletes the rest. It returns the owners for which it failed.
+// Unless open is set, it leaves alone the holdings that are still being added to.
 func (col *Collector) Settle(ctx context.Context, owners []uint64, open bool) (failed []uint64, failure error) {
 	return col.settleBy(ctx, col.askCatalog, owners, open)
 }
@@ -192,13 +193,13 @@ func (col *Collector) settleBy(ctx context.Context, ask inquirer, owners []uint6
 	return failed, failure
 }
 
-// isOrphan reports whether a file shows that there has been a holding which the catalog lacks.
+// isOrphan reports whether a file was once committed, as its label or its being a note shows, to a holding that the catalog lacks.
 func isOrphan(f upkeep.File, o *version.Owner) bool {
 	l, labelled := label.Parse(f.Label)
 	return labelled && o.Holdings[l.Holding()] == nil || version.IsNote(f.Name) && len(o.Holdings) == 0
 }
 
-// inquiryAbout returns what must be known to settle some files, which are given by owner.
+// inquiryAbout returns the question for the catalog about some files, which are given by owner.
 func inquiryAbout(files map[uint64][]upkeep.File) (q inquiry) {
 	for id, own := range files {
 		q.Owners = append(q.Owners, id)
@@ -209,7 +210,8 @@ func inquiryAbout(files map[uint64][]upkeep.File) (q inquiry) {
 	return q
 }
 
-// settleOwner deletes orphans only if freed is set. Otherwise the catalog has forgotten a commit, so they go to lost+found.
+// settleOwner labels or deletes one owner's files. freed says that the catalog remembers freeing a holding of that owner.
+// Without that, an orphan shows that the catalog has forgotten a commit, so the files go to lost+found instead.
 func (col *Collector) settleOwner(ctx context.Context, o *version.Owner, files []upkeep.File, freed bool) error {
 	forgotten := !freed && slices.ContainsFunc(files, func(f upkeep.File) bool { return isOrphan(f, o) })
 	if own := o.Holdings[version.HoldingID{Owner: o.ID}]; own != nil {

@@ -26,7 +26,7 @@ type inquiry struct {
 	Committed []uint64 `json:"committed,omitempty"`
 }
 
-// finding is the answer about one owner.
+// finding is the catalog's answer about one owner.
 type finding struct {
 	*version.Owner
 	// Holdings stands for the Owner's in JSON. Nothing can be committed on them, since they lose their revisions.
@@ -38,7 +38,7 @@ type finding struct {
 // inquirer answers an inquiry, with a finding for each owner.
 type inquirer func(context.Context, inquiry) (map[uint64]finding, error)
 
-// askCatalog is the inquirer that answers at once.
+// askCatalog answers an inquiry by reading the catalog at once.
 func (col *Collector) askCatalog(ctx context.Context, q inquiry) (map[uint64]finding, error) {
 	findings := map[uint64]finding{}
 	for ids := range slices.Chunk(upkeep.Union(q.Owners), upkeep.OwnersAtOnce) {
@@ -62,7 +62,7 @@ func (col *Collector) askCatalog(ctx context.Context, q inquiry) (map[uint64]fin
 	return findings, nil
 }
 
-// askJanitor is the inquirer that spares the catalog, for as long as there is a janitor that answers.
+// askJanitor has the janitor answer an inquiry together with others, which costs the catalog less. Without a janitor, it reads the catalog itself.
 func (col *Collector) askJanitor(ctx context.Context, q inquiry) (findings map[uint64]finding, _ error) {
 	if janitor, elected := col.versions.Members.Leader(upkeep.JanitorName); !elected || col.peers.Call(ctx, janitor, inquiryPath, q, &findings) != nil {
 		return col.askCatalog(ctx, q)
@@ -80,7 +80,7 @@ func (col *Collector) inquireHere(ctx context.Context, q inquiry) (map[uint64]fi
 	return col.inquiries.join(ctx, q, col.env.SlowPace()/2, col.askCatalog)
 }
 
-// inquiryPool joins inquiries into one.
+// inquiryPool merges the inquiries that arrive together, so that one reading answers them all.
 type inquiryPool struct {
 	mu   sync.Mutex
 	open *jointInquiry // the one whose reading has yet to begin, if any

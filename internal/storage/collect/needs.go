@@ -40,7 +40,7 @@ func (d *decider) step(ctx context.Context) error {
 	return err
 }
 
-// decideNeeds reports whether it decided any, and whether there were any to decide.
+// decideNeeds completes the labels of some owners' files. It reports whether it completed any, and whether there were any to complete.
 func (col *Collector) decideNeeds(ctx context.Context, ask inquirer) (some, left bool, failure error) {
 	var all []uint64
 	for _, seg := range col.files.Local() {
@@ -83,7 +83,7 @@ func (col *Collector) decideOwner(ctx context.Context, o *version.Owner) (some b
 	return some, unread
 }
 
-// DecideNeeds does a round of that work now.
+// DecideNeeds does one round of the decider's work now.
 func (col *Collector) DecideNeeds(ctx context.Context) error {
 	_, _, err := col.decideNeeds(ctx, col.askCatalog)
 	return err

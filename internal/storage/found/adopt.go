@@ -29,8 +29,8 @@ const (
 	foundFiles = 4 * version.Chunk
 )
 
-// adopter is the janitor's part in bringing unclaimed files into lost+found. It takes every sound file, whether or not
-// a page lists it. From then on they are repaired as any holding's are, and only found.go knows what they mean.
+// adopter is the janitor's part in bringing unclaimed files into lost+found. It takes every sound file, whether or not a page lists it.
+// From then on they are repaired as any holding's files are.
 type adopter struct {
 	*LostAndFound
 	waited int // ticks, for nodes that are silent
@@ -85,18 +85,18 @@ func (a *adopter) step(ctx context.Context) error {
 	return a.versions.Commit(ctx, []catalog.Cond{state.adopted.Same()}, catalog.PutJSON(adoptedKey, state.restore))
 }
 
-// hidesPages reports whether some nodes may have every copy of a sealed recording's page. Without them, its files are taken for plain ones.
+// hidesPages reports whether some nodes may have every copy of a sealed recording's page. Without that page, the files of its stripes would be taken for plain copies.
 func hidesPages(roster *replica.Roster, nodes []int) bool {
 	return len(roster.Nodes) >= placement.LeastNodes && len(nodes) >= replica.Copies+placement.FurtherHomes
 }
 
-// mayHideStripes reports whether that is so of those silent nodes that are not yet lost.
+// mayHideStripes reports whether the nodes that are silent, but not yet lost, may have every copy of such a page.
 func (lf *LostAndFound) mayHideStripes(silent []int) bool {
 	roster := lf.files.Roster()
 	return hidesPages(roster, slices.DeleteFunc(slices.Clone(silent), func(node int) bool { return lf.files.Lost(roster, node) }))
 }
 
-// linkShared preserves the files that unknown appends share with listed versions, given the nodes that are out.
+// linkShared keeps for lost+found the files that forgotten appends share with versions in the catalog. out is the nodes that can't be searched.
 // It reports whether it met any top page or note for the first time.
 func (a *adopter) linkShared(ctx context.Context, out []int) (some bool, _ error) {
 	// One node may miss a call, since another has each of its files, and adoption makes a second copy from the first.
@@ -135,7 +135,7 @@ func (a *adopter) linkShared(ctx context.Context, out []int) (some bool, _ error
 	return some, ctx.Err()
 }
 
-// sharedBy yields the names of other owners' files that a top page or a note lists. It passes over the pages that have been entered, and adds to those.
+// sharedBy yields the names of other owners' files that a top page or a note lists. It skips the pages in entered, and adds those that it reads.
 func (lf *LostAndFound) sharedBy(ctx context.Context, top replica.Piece, entered map[segment.Name]bool) iter.Seq2[[]segment.Name, error] {
 	owner := top.Copies[0].File.First().Owner
 	enter := func(c *manifest.Child) bool {
@@ -166,7 +166,7 @@ func (lf *LostAndFound) sharedBy(ctx context.Context, top replica.Piece, entered
 	}
 }
 
-// filesByName joins the single copies of some files.
+// filesByName merges pieces that have one copy each into one piece for each name.
 func filesByName(copies []replica.Piece) (files []replica.Piece) {
 	at := map[segment.Name]int{}
 	for _, p := range copies {
@@ -236,8 +236,8 @@ func (lf *LostAndFound) adopt(ctx context.Context, writer uint64, files []replic
 	return err
 }
 
-// adoptedAlready returns the first names of those of a writer's files that lost+found has in two copies, as their homes have just read them.
-// It leaves out any with a further copy to add, as a node that starts late may have, and adds lost+found's own to those files' copies.
+// adoptedAlready returns the first names of those of a writer's files of which lost+found has two copies, as shown by reading them back.
+// It leaves out a file if the unclaimed copies would add a further one, as when a node starts late. It adds lost+found's own copies to files.
 func (lf *LostAndFound) adoptedAlready(ctx context.Context, writer uint64, files []replica.Piece) (map[segment.Name]bool, error) {
 	asked, kept := map[segment.Name]*replica.Piece{}, map[segment.Name]bool{}
 	for i, p := range files {
@@ -276,7 +276,8 @@ func (lf *LostAndFound) adoptedAlready(ctx context.Context, writer uint64, files
 	return kept, err
 }
 
-// linkAs returns an owner's links to some files, on two nodes each, and on any that have further copies. It leaves out those for which it fails, and returns the first error.
+// linkAs gives an owner hard links to some files, on two nodes each and on any that have further copies. It copies a file that is on only one node.
+// It returns the files for which it succeeded, and the first error.
 func (lf *LostAndFound) linkAs(ctx context.Context, owner uint64, files []replica.Piece) ([]replica.Piece, error) {
 	var chosen []replica.Copy
 	var fileOf []int
@@ -318,7 +319,7 @@ func (lf *LostAndFound) linkAs(ctx context.Context, owner uint64, files []replic
 	return slices.DeleteFunc(linked, func(p replica.Piece) bool { return p.Copies == nil }), err
 }
 
-// WorthKeeping picks among the copies of a file one on each node, and no more than a page ever has. The first two are in different racks, if any are.
+// WorthKeeping picks among the copies of a file: one on each node, and no more than a page ever has. The first two are in different racks, if any are.
 func WorthKeeping(roster *replica.Roster, copies []replica.Copy) []replica.Copy {
 	copies = slices.SortedFunc(slices.Values(copies), func(a, b replica.Copy) int { return cmp.Or(a.Node-b.Node, a.Segment-b.Segment) })
 	copies = slices.CompactFunc(copies, func(a, b replica.Copy) bool { return a.Node == b.Node })
@@ -328,8 +329,8 @@ func WorthKeeping(roster *replica.Roster, copies []replica.Copy) []replica.Copy 
 	return copies[:min(len(copies), replica.Copies+placement.RoomInUse(roster).Best().FurtherHomes())]
 }
 
-// IsBeyondMending reports whether a holding has a file that is lost for good, and none whose only copies are merely out of reach.
-// One of lost+found would then be marked as degraded until a purge, as after the restore of a backup from before one.
+// IsBeyondMending reports whether a holding has a file that is lost for good, and none that is merely out of reach.
+// Such a holding of lost+found would stay marked as degraded until a purge, so it is dissolved, and its other files are adopted again.
 func (lf *LostAndFound) IsBeyondMending(ctx context.Context, v *version.Version) (lost bool) {
 	err := lf.env.Survey(ctx, v.Groups, lf.env.FilesInReach(ctx, v), replica.ByName, func(chunk upkeep.Surveyed) error {
 		for i, p := range chunk.Listed {
@@ -345,8 +346,8 @@ func (lf *LostAndFound) IsBeyondMending(ctx context.Context, v *version.Version)
 	return lost && err == nil
 }
 
-// FinishDissolving has the live nodes set aside the files of a holding that is dissolved. It stays marked as degraded until they have,
-// since nothing else shows that those files are still wanted.
+// FinishDissolving has the live nodes set aside the files of a dissolved holding, to be adopted again.
+// The holding stays marked as degraded until they have, since nothing else shows that those files are still wanted.
 func (lf *LostAndFound) FinishDissolving(ctx context.Context, held *version.Holding) error {
 	_, silent := upkeep.AskAll[struct{}](ctx, lf.env, claimPath, claim{Dissolved: []uint64{held.ID.Owner}})
 	if slices.ContainsFunc(silent, lf.files.Roster().IsLive) {
@@ -355,7 +356,7 @@ func (lf *LostAndFound) FinishDissolving(ctx context.Context, held *version.Hold
 	return nil
 }
 
-// IsDissolving reports whether a holding still waits for that.
+// IsDissolving reports whether a holding is dissolved, and some node may have yet to set its files aside.
 func (lf *LostAndFound) IsDissolving(ctx context.Context, held *version.Holding) (bool, error) {
 	if held == nil || !held.Dissolved {
 		return false, nil

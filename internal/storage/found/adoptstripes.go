@@ -63,7 +63,7 @@ func (lf *LostAndFound) adoptStripes(ctx context.Context, someOut bool) (waiting
 	return a.waiting, ctx.Err()
 }
 
-// MayYetBeRead reports whether the error of reading a page in lost+found may pass. One that is torn or gone stays so.
+// MayYetBeRead reports whether an error in reading a page in lost+found may pass. A page that is torn or gone stays so.
 func MayYetBeRead(err error) bool {
 	return err != nil && !errors.Is(err, replica.ErrEveryCopyBad) && errs.From(err).Kind == errs.Unavailable
 }
@@ -89,7 +89,7 @@ func (lf *LostAndFound) foundStripes(ctx context.Context) (holdings []*version.H
 	return holdings, err
 }
 
-// stripesUnder yields those of a top page or a note that have yet to be met, as many at a time as one holding takes.
+// stripesUnder yields the stripes under a top page or a note that this pass has not met yet, as many at a time as one holding takes.
 func (a *stripeAdoption) stripesUnder(ctx context.Context, top replica.Piece) iter.Seq2[[]*replica.Stripe, error] {
 	isNew := func(name segment.Name) bool {
 		was := a.met[name.First()]
@@ -194,7 +194,7 @@ func (a *stripeAdoption) hold(ctx context.Context, w *version.Mover, stripes []s
 	return nil
 }
 
-// MarkCrampedFound has the janitor dissolve the holdings in lost+found whose stripes have too few nodes. Their files then get two copies each.
+// MarkCrampedFound has the janitor dissolve the holdings in lost+found whose stripes are wider than the nodes in use allow. Their files then get two copies each.
 func (lf *LostAndFound) MarkCrampedFound(ctx context.Context) error {
 	holdings, err := lf.foundStripes(ctx)
 	if err != nil {
@@ -203,7 +203,7 @@ func (lf *LostAndFound) MarkCrampedFound(ctx context.Context) error {
 	return lf.env.MarkDegraded(ctx, slices.DeleteFunc(holdings, func(h *version.Holding) bool { return !lf.versions.RoomForStripes().Cramps(h.Code) }))
 }
 
-// holderOf returns the owner of the holding in lost+found that has a stripe, or 0. Its data may be in other stripes too, so any parity that is seen decides.
+// holderOf returns the owner of the holding in lost+found that has a stripe, or 0. The data files may be in other stripes too, so it goes by the parity if any is seen.
 func (a *stripeAdoption) holderOf(st sightedStripe) uint64 {
 	seen := slices.Concat(st.seen[st.K:]...)
 	if len(seen) == 0 {
@@ -219,7 +219,7 @@ func (a *stripeAdoption) holderOf(st sightedStripe) uint64 {
 
 func (st sightedStripe) code() placement.Code { return placement.Code{K: st.K, M: st.Parity()} }
 
-// keeps reports whether an owner has a role's file, and enough of the others to lose a node.
+// keeps reports whether an owner has one of the stripe's files, and enough of the others to lose a node.
 func (st sightedStripe) keeps(owner uint64, role int) bool {
 	var nodes []int
 	for _, seen := range st.seen {
@@ -230,7 +230,7 @@ func (st sightedStripe) keeps(owner uint64, role int) bool {
 	return len(nodesWith(st.seen[role], owner)) > 0 && len(nodes)-st.K >= replica.LeastMargin
 }
 
-// nodesWith returns those on which an owner's link was seen.
+// nodesWith returns the nodes on which an owner's link was seen.
 func nodesWith(seen []sighting, owner uint64) (nodes []int) {
 	for _, s := range seen {
 		if s.File.Owner == owner {

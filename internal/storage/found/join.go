@@ -14,7 +14,7 @@ import (
 
 // A join names its members by their numbers, which no copy can have. So one in lost+found comes back as a join of the copies that were made of them.
 
-// memberSearch finds the versions that such joins are to read.
+// memberSearch finds the versions that a join from lost+found is to read.
 type memberSearch struct {
 	versions *version.Store
 	env      *upkeep.Env

@@ -67,7 +67,7 @@ func (lf *LostAndFound) sightRemains(ctx context.Context, stripes []sightedStrip
 	return nil
 }
 
-// homes returns those that the stripe is to have, or false if too few of its files have been seen.
+// homes returns the homes that the stripe is to have, which are where its files lie. It returns false if too few have been seen to read it.
 func (st sightedStripe) homes(r *replica.Roster, view placement.View) (placement.Slots, bool) {
 	holders := make([][]replica.Site, len(st.seen))
 	for role, seen := range st.seen {
@@ -78,7 +78,7 @@ func (st sightedStripe) homes(r *replica.Roster, view placement.View) (placement
 	return placement.WhereItLies(r, view, st.Stripe, holders)
 }
 
-// linkStripes gives w links to the files of those stripes that can be read or are to stay as they are, and returns what it is to list, by their old names.
+// linkStripes gives w links to the files of the stripes that can be read, or are marked asItIs. It returns the stripes that w is to list, by their old names.
 // A file that is missing is left to repair.
 func (lf *LostAndFound) linkStripes(ctx context.Context, w *version.Mover, stripes []sightedStripe) (map[segment.Name]*replica.Stripe, error) {
 	roster, linked := lf.files.Roster(), map[segment.Name]*replica.Stripe{}
@@ -107,7 +107,7 @@ func (lf *LostAndFound) linkStripes(ctx context.Context, w *version.Mover, strip
 	return linked, err
 }
 
-// InStripe returns a piece as the member of its role in a stripe that w has linked.
+// InStripe returns a piece as a member of a stripe that w has linked.
 func InStripe(w *version.Mover, p replica.Piece, st *replica.Stripe) replica.Piece {
 	p.Stripe, p.Copies, p.Gen = st, []replica.Copy{st.Members[p.Role].Copy}, 0
 	entered := []replica.Piece{p}

@@ -24,7 +24,7 @@ import (
 
 const lostPath = "/node/maintain/lost"
 
-// lostManifests is one node's part of lost+found.
+// lostManifests is one node's answer to a lostQuery.
 type lostManifests struct {
 	Files []replica.Piece `json:"files"` // each with its one copy
 	// Partial is set if a segment has failed, or has files that have yet to be sorted or adopted.
@@ -56,8 +56,8 @@ func (lf *LostAndFound) lostHere(ctx context.Context, q lostQuery) (lost lostMan
 	return lost, err
 }
 
-// withFound runs a search of the holdings in lost+found that have some writers' files, or of all. It runs it again
-// if files have been adopted meanwhile, since they may have lost the only name by which it looked for them.
+// withFound runs a search over the holdings in lost+found that have some writers' files, or over all.
+// It repeats the search if files have been adopted meanwhile, since adoption renames them.
 func (lf *LostAndFound) withFound(ctx context.Context, writers []uint64, search func(restore int64, found []version.FoundHolding)) error {
 	return version.UntilSettled(ctx, func() error {
 		restored, err1 := lf.versions.Catalog.Get(ctx, catalog.RestoredKey)
@@ -80,7 +80,7 @@ func (lf *LostAndFound) lostEverywhere(ctx context.Context, owner *uint64) (file
 	return files, upkeep.Union(partial, silent), err
 }
 
-// searchLost is lostEverywhere, but tells apart the nodes that did not answer.
+// searchLost is like lostEverywhere, but returns the nodes that did not answer apart from those whose answer was partial.
 func (lf *LostAndFound) searchLost(ctx context.Context, owner *uint64) (files map[segment.Name]replica.Piece, partial, silent []int, err error) {
 	var writers []uint64
 	if owner != nil {
@@ -116,8 +116,8 @@ func (lf *LostAndFound) searchLost(ctx context.Context, owner *uint64) (files ma
 	return files, partial, silent, ctx.Err()
 }
 
-// trueSize picks among copies of a file that give different sizes. A crash makes one shorter, and rot in its footers may make it seem longer,
-// but its checksums hold only at the true size. If none can be read, it also returns the nodes of those that may be sound.
+// trueSize picks among copies of a file that differ in size. A crash makes a copy shorter, and rot in its footers may make it seem longer,
+// but its checksums hold only at the true size. If none can be read, it also returns the nodes whose copies may be sound.
 func (lf *LostAndFound) trueSize(ctx context.Context, rivals []replica.Piece) (_ replica.Piece, unread []int) {
 	if len(rivals) == 1 {
 		return rivals[0], nil
@@ -292,8 +292,8 @@ func (lf *LostAndFound) LookUp(ctx context.Context, id string) (*Source, error) 
 	return m, err
 }
 
-// closedFormOf returns the whole version that stands in for an open ingest in a full list, or else that ingest.
-// A list that lacked some nodes may have shown only the open one, which is shorter if the close had begun to delete its notes.
+// closedFormOf returns the closed version that has all of an open ingest's batches, if lost+found has that whole, or else the ingest itself.
+// A list that was made without some nodes may have shown only the ingest, which is shorter if its close had begun to delete its notes.
 func (lf *LostAndFound) closedFormOf(ctx context.Context, open *Source, files map[segment.Name]replica.Piece) (*Source, error) {
 	for _, name := range slices.SortedFunc(maps.Keys(files), func(a, b segment.Name) int { return cmp.Compare(a.Serial, b.Serial) }) {
 		if name.Owner != open.Ingest.Writer || version.IsNote(name) {
@@ -311,7 +311,7 @@ func (lf *LostAndFound) closedFormOf(ctx context.Context, open *Source, files ma
 	return open, ctx.Err()
 }
 
-// hasWhole reports whether the catalog lists this very version, or every batch of this open ingest, and all its rows are within reach.
+// hasWhole reports whether the catalog already has this very version, or every batch of this open ingest, with all its rows within reach.
 func (lf *LostAndFound) hasWhole(ctx context.Context, src *Source) bool {
 	v, err := lf.versions.Load(ctx, src.Ref())
 	if err != nil || v.Dropped || !v.Created.Equal(src.Created) {
@@ -325,13 +325,13 @@ func (lf *LostAndFound) hasWhole(ctx context.Context, src *Source) bool {
 }
 
 // isPlacedOtherwise reports whether a source is whole, and has another distribution than the catalog gives its version.
-// It stays in the list once that has taken up its rows, since nothing else shows of the lost command, or of who then owned it.
+// It stays in the list even once the version has taken up its rows, since nothing else shows the forgotten command, or who then owned the signal.
 func (lf *LostAndFound) isPlacedOtherwise(ctx context.Context, src *Source) bool {
 	v, err := lf.versions.Load(ctx, src.Ref())
 	return err == nil && !src.Open && !reflect.DeepEqual(v.Distribution, src.Distribution) && lf.MissingRows(ctx, src) == 0
 }
 
-// rowsOf identifies the rows of a version.
+// rowsOf identifies the rows of a version, wherever they are stored.
 type rowsOf struct{ name, checksum string }
 
 // ListedInLost returns a version's pieces as some manifest in lost+found lists them, or nil if none does. Those of an open append are its base's.
@@ -359,7 +359,7 @@ func (lf *LostAndFound) ListedInLost(ctx context.Context, r *version.Record) ([]
 	return nil, ctx.Err()
 }
 
-// asUnsealed lists a piece with two copies. They are on homes of any stripe that it has, and if possible on ones that serve.
+// asUnsealed describes a sealed piece as if it had two copies. It puts them on homes of its stripe, and if possible on ones that can be read.
 func (lf *LostAndFound) asUnsealed(p replica.Piece) replica.Piece {
 	if p.Stripe == nil {
 		return p

@@ -18,8 +18,8 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
-// fullestOf returns the tries at an ingest that never closed, by the one of its full notes whose pages
-// reach furthest, since the notes of the batches in them may be gone. An earlier one serves if those pages lack rows.
+// fullestOf returns the tries at an ingest that never closed, given its full notes, which are those that have its record. It goes by the note whose pages
+// reach furthest, since the notes of the batches in those pages may be gone. If those pages lack rows, it goes by an earlier note.
 func (lf *LostAndFound) fullestOf(ctx context.Context, notes map[segment.Name]*Source) (best []*Source, unsearched []int, _ error) {
 	for _, note := range furthestFirst(notes) {
 		tries, silent, err := lf.gatherBatches(ctx, note, notes[note], false)
@@ -34,7 +34,7 @@ func (lf *LostAndFound) fullestOf(ctx context.Context, notes map[segment.Name]*S
 	return best, unsearched, nil
 }
 
-// furthestFirst returns one of some full notes for each sample at which their pages end, and for each base that they have had.
+// furthestFirst orders some full notes by how far their pages reach. It keeps one of those that begin with the same page and end at the same sample.
 func furthestFirst(notes map[segment.Name]*Source) []segment.Name {
 	names := slices.SortedFunc(maps.Keys(notes), func(a, b segment.Name) int {
 		return cmp.Or(cmp.Compare(notes[b].PagedTo(), notes[a].PagedTo()), notes[a].firstPage().Compare(notes[b].firstPage()), cmp.Compare(b.Serial, a.Serial))
@@ -108,7 +108,7 @@ func (lf *LostAndFound) batchesAfter(ctx context.Context, opening *Source, files
 	return tries, nil
 }
 
-// joinBatches returns the source that has a full note's pages, and then some batches.
+// joinBatches returns a Source with the pages of a full note, followed by some batches.
 func joinBatches(opening *Source, tail []version.Batch) (*Source, error) {
 	in := opening.Ingest
 	folded := (opening.PagedTo() - in.Base + in.BatchSamples - 1) / in.BatchSamples
@@ -137,8 +137,8 @@ func joinBatches(opening *Source, tail []version.Batch) (*Source, error) {
 	return src, err
 }
 
-// hasBatches reports whether some pieces have the very samples of every batch of an open ingest. Their rows would not
-// show that: a close fills each missing batch with a gap, and a resumed ingest may have saved other batches, or other bytes in one.
+// hasBatches reports whether some pieces have the very samples of every batch of an open ingest. Counting rows would not show that:
+// a close fills each missing batch with a gap, and a resumed ingest may have saved other batches, or other bytes in one.
 func (lf *LostAndFound) hasBatches(ctx context.Context, pieces iter.Seq2[replica.Piece, error], open *Source) bool {
 	found, listed := newBatchTotals(open), newBatchTotals(open)
 	unsummed := map[segment.Name]replica.Piece{} // a plain batch has no note to give its sum
@@ -251,7 +251,7 @@ func (lf *LostAndFound) batchesIn(ctx context.Context, r *version.Record, name s
 	return note.Pieces, nil
 }
 
-// sumUp gives a batch's pieces any sums that they lack, and returns the total. The error is replica.ErrEveryCopyBad if one is gone.
+// sumUp fills in any checksums that a batch's pieces lack, and returns their total. The error is replica.ErrEveryCopyBad if a piece is gone.
 func (lf *LostAndFound) sumUp(ctx context.Context, src *Source, pieces []replica.Piece) (total uint64, _ error) {
 	located := slices.Clone(pieces)
 	if err := lf.Locate(ctx, src.Groups, located); err != nil {

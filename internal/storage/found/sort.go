@@ -14,7 +14,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
-// sorter sets aside, for lost+found, the files that a catalog restored with loss does not need.
+// sorter goes through this node's disks after a restore with loss, and sets aside for lost+found the files that the catalog does not need.
 type sorter struct {
 	*LostAndFound
 	restored catalog.Entry

@@ -13,7 +13,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
-// Source is a version to be copied under another name.
+// Source is a version's record and manifest, from lost+found or the trash, whose rows are to be copied or taken up.
 type Source struct {
 	version.Record
 	Page     *manifest.Page
@@ -29,7 +29,7 @@ type Source struct {
 // allLeftOut reports whether none of an open ingest's batches can be brought back, though it has some.
 func (src *Source) allLeftOut() bool { return len(src.leftOut) > 0 && src.Samples == src.Ingest.Base }
 
-// firstPage returns the name of the first that a full note lists, if any.
+// firstPage returns the name of the first page that a full note lists, if any.
 func (src *Source) firstPage() (name segment.Name) {
 	if len(src.Page.Children) > 0 {
 		name = src.Page.Children[0].File.Copies[0].File
@@ -42,7 +42,7 @@ func (src *Source) PagedTo() int64 {
 	return max(src.Ingest.Base, (&manifest.Page{Children: src.Page.Children}).Totals().To)
 }
 
-// Unfinished returns the source that is every saved batch of an open ingest, as closing it would keep them.
+// Unfinished returns an open ingest as a Source, with every saved batch, as closing it would keep them.
 func Unfinished(v *version.Version) (*Source, error) {
 	src, in := &Source{Record: v.Record, Page: v.All(), Groups: v.Groups}, *v.Ingest
 	totals := src.Page.Totals()
@@ -61,14 +61,14 @@ func Unfinished(v *version.Version) (*Source, error) {
 	return src, nil
 }
 
-// PagesOf returns a listed version as a source, with no gaps for any batches that it lacks.
+// PagesOf returns a version in the catalog as a Source. It counts no rows for any batches that the version lacks.
 func PagesOf(v *version.Version) *Source {
 	src := &Source{Record: v.Record, Page: v.All(), Groups: v.Groups}
 	src.Rows = src.Page.Totals().Rows
 	return src
 }
 
-// CodeAt returns that of a source's rows at a sample. Any sealed rows come first, and all have one code.
+// CodeAt returns the erasure code of a source's rows at some sample. Any sealed rows come first, and all have one code.
 func (lf *LostAndFound) CodeAt(ctx context.Context, src *Source, sample int64) (placement.Code, error) {
 	for p, err := range src.Page.During(lf.OpenAnywhere(ctx, src.Groups), sample, math.MaxInt64) {
 		return placement.FirstGroup(p).Code(), err
@@ -76,7 +76,8 @@ func (lf *LostAndFound) CodeAt(ctx context.Context, src *Source, sample int64) (
 	return placement.Code{}, nil
 }
 
-// FormsOf yields the manifests in lost+found that list a version's rows. For an open ingest, they are those of what it closed as.
+// FormsOf yields the manifests in lost+found that list a version's rows, as after a seal or a move that the catalog has forgotten.
+// For an open ingest, they are those of the version that it closed as.
 func (lf *LostAndFound) FormsOf(ctx context.Context, r *version.Record) iter.Seq2[*Source, error] {
 	return func(yield func(*Source, error) bool) {
 		files, _, err := lf.lostEverywhere(ctx, nil)
@@ -105,7 +106,7 @@ func (lf *LostAndFound) FormsOf(ctx context.Context, r *version.Record) iter.Seq
 	}
 }
 
-// PiecesOf yields a source's pieces, as locate leaves them.
+// PiecesOf yields a source's pieces, each with the copies of it that can be read.
 func (lf *LostAndFound) PiecesOf(ctx context.Context, src *Source) iter.Seq2[replica.Piece, error] {
 	return func(yield func(replica.Piece, error) bool) {
 		for pieces, err := range manifest.Chunks(src.Page.All(lf.OpenAnywhere(ctx, src.Groups)), version.Chunk) {
@@ -125,7 +126,7 @@ func (lf *LostAndFound) PiecesOf(ctx context.Context, src *Source) iter.Seq2[rep
 	}
 }
 
-// MissingRows counts the rows of which no copy can be found, those under a missing page included.
+// MissingRows counts a source's rows of which no copy can be found, including those under a missing page.
 func (lf *LostAndFound) MissingRows(ctx context.Context, src *Source) int64 {
 	missing := src.Rows
 	for p, err := range lf.PiecesOf(ctx, src) {

@@ -42,7 +42,7 @@ func (lf *LostAndFound) triesAt(ctx context.Context, notes map[segment.Name]*Sou
 	return append(tries, fullest...), unsearched, nil // the pages may list batches whose own notes are gone
 }
 
-// distinctTries returns one of the tries at a batch for each set of samples that they have, oldest first.
+// distinctTries takes the forms in which one batch was written, and returns one for each distinct set of samples, the oldest first.
 func (lf *LostAndFound) distinctTries(ctx context.Context, src *Source, tries [][]replica.Piece, summed bool) ([][]replica.Piece, error) {
 	if len(tries) == 1 && !summed {
 		return tries, nil

@@ -33,7 +33,7 @@ const (
 	notAdopted = -1
 )
 
-// Adoption is what the catalog says of that work.
+// Adoption is what the catalog says of how far the adoption of unclaimed files has come.
 type Adoption struct {
 	restore         int64
 	linked, adopted catalog.Entry
@@ -45,7 +45,7 @@ func (a Adoption) EverBegun() bool { return a.restore != 0 || a.adopted.Rev != 0
 // Pending reports whether some files may have yet to be adopted.
 func (a Adoption) Pending() bool { return catalog.LastRestore(a.adopted) != a.restore }
 
-// Adoption reads that.
+// Adoption reads that from the catalog.
 func (lf *LostAndFound) Adoption(ctx context.Context) (Adoption, error) {
 	entries, err := lf.versions.Catalog.GetMany(ctx, catalog.RestoredKey, version.LinkedKey, adoptedKey)
 	if err != nil {
@@ -54,7 +54,7 @@ func (lf *LostAndFound) Adoption(ctx context.Context) (Adoption, error) {
 	return Adoption{catalog.LastRestore(entries[0]), entries[1], entries[2]}, nil
 }
 
-// unclaimedFiles yields this node's.
+// unclaimedFiles yields the unclaimed files on this node.
 func (lf *LostAndFound) unclaimedFiles(yield func(upkeep.File) bool) {
 	for _, seg := range lf.files.Local() {
 		for _, e := range seg.Entries(segment.Unclaimed) {
@@ -90,7 +90,7 @@ func (lf *LostAndFound) examineUnclaimed(ctx context.Context) error {
 	return cmp.Or(reading.Wait(), err)
 }
 
-// examine finds a file's size and sum, or else leaves it marked as rotten.
+// examine reads a file to find its size and checksum. If the read fails on damage, the segment marks the file as rotten.
 func (lf *LostAndFound) examine(ctx context.Context, f upkeep.File) (err error) {
 	size, _ := f.Seg.Size(f.Name) // the read reports why there is none
 	file := replica.Blob(max(1, size))
@@ -107,7 +107,7 @@ type unclaimedQuery struct {
 	Writers []uint64 `json:"writers,omitempty"`
 }
 
-// unclaimed is the answer of one node, or of several together.
+// unclaimed is the answer to an unclaimedQuery, of one node or of several together.
 type unclaimed struct {
 	// Busy says that files have yet to be sorted or examined, and Failed that a segment can't be searched.
 	Busy   bool `json:"busy,omitempty"`
@@ -180,10 +180,10 @@ func (lf *LostAndFound) searchUnclaimed(ctx context.Context, q unclaimedQuery) (
 	return s
 }
 
-// seesAll reports whether a copy of every unknown file has been seen. Two nodes that are out may have both, and nothing else tells of it.
+// seesAll reports whether a copy of every unknown file has been seen. If two nodes are out they may have both copies of one, and nothing else would tell of it.
 func (s search) seesAll() bool { return !s.Busy && len(s.out) <= replica.LeastMargin }
 
-// claim tells a node what becomes of some files, under whichever of their names it has.
+// claim tells a node what to do with some files, under whichever of their names it has.
 type claim struct {
 	// Preserve has files of listed versions that lost+found needs too.
 	Preserve []segment.Name `json:"preserve,omitempty"`
@@ -222,7 +222,7 @@ func (lf *LostAndFound) claimHere(ctx context.Context, c claim) (none struct{}, 
 	return none, err
 }
 
-// UnclaimedOn reports whether a node may have unknown files that no holding keeps yet. It returns a Conflict if waiting won't settle that.
+// UnclaimedOn reports whether a node may have unknown files that no holding keeps yet. It returns a Conflict if waiting will not change that.
 func (lf *LostAndFound) UnclaimedOn(ctx context.Context, node int) (bool, error) {
 	state, err := lf.Adoption(ctx)
 	if err != nil {

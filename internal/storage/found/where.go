@@ -15,12 +15,12 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/upkeep"
 )
 
-// The pages in lost+found list files by the names and places that they had in the history that was lost. Such a file may
+// The pages in lost+found list files by the names and places that they had before the restore. Such a file may
 // now be on any node, under that name or as a link of another owner. So every node is asked for it, under any name.
 
 const wherePath = "/node/maintain/where"
 
-// sought is a file to look for.
+// sought is a file to look for on every node.
 type sought struct {
 	Name segment.Name `json:"name"`
 	Size int64        `json:"size"`
@@ -116,9 +116,9 @@ func apartFirst(seen []sighting) (apart []sighting) {
 	return append(apart, others...)
 }
 
-// LostLinks returns, for each piece of a survey that has no copy left, the links to its files in lost+found. A restored catalog
-// may list files that an earlier restore set aside, or that the lost history kept only under the names of a move or a conversion.
-// For a sealed piece it also returns those of any spare, wherever they have been moved to.
+// LostLinks returns, for each piece of a survey that has no copy left, the hard links to its files that any node has under other names.
+// A restored catalog may list files that an earlier restore set aside, or that a forgotten move or conversion renamed.
+// For a sealed piece it also returns the copies in any spare, wherever they have been moved to.
 func (lf *LostAndFound) LostLinks(ctx context.Context, chunk upkeep.Surveyed) ([][]replica.Copy, error) {
 	var files []sought
 	var pieceOf []int
@@ -152,8 +152,8 @@ func (lf *LostAndFound) LostLinks(ctx context.Context, chunk upkeep.Surveyed) ([
 	return links, err
 }
 
-// Locate leaves each piece with the copies of it that can be read, which may be none. It looks on their groups' homes first.
-// A sealed piece that can only be decoded is left with the copy that it lacks.
+// Locate replaces each piece's copies with those that can be read, which may be none. It looks on the groups' homes first, and then on every node.
+// A sealed piece that can only be decoded keeps the copy that it lacks.
 func (lf *LostAndFound) Locate(ctx context.Context, groups *placement.Groups, pieces []replica.Piece) error {
 	files, at := make([]replica.Piece, len(pieces)), map[segment.Name]int{} // of the stripes' files
 	for i, p := range pieces {
@@ -188,7 +188,7 @@ func (lf *LostAndFound) Locate(ctx context.Context, groups *placement.Groups, pi
 	return err
 }
 
-// locateFiles leaves each file with those of its copies that can be read, or failing those with any that some node has.
+// locateFiles replaces each file's copies with those of them that can be read, or failing that with any that some node has.
 func (lf *LostAndFound) locateFiles(ctx context.Context, pieces []replica.Piece) error {
 	found, err := lf.files.Survey(ctx, pieces, replica.ByName, replica.EveryNode)
 	if err != nil {
@@ -215,7 +215,7 @@ func (lf *LostAndFound) locateFiles(ctx context.Context, pieces []replica.Piece)
 	return cmp.Or(err, ctx.Err())
 }
 
-// OpenAnywhere reads pages wherever locate finds them.
+// OpenAnywhere returns a reader of pages that looks for them on every node.
 func (lf *LostAndFound) OpenAnywhere(ctx context.Context, groups *placement.Groups) manifest.Opener {
 	return func(file replica.Piece) (*manifest.Page, error) {
 		located := []replica.Piece{file}
@@ -235,7 +235,7 @@ func (lf *LostAndFound) readWhole(ctx context.Context, file replica.Piece) ([]by
 	return data, lf.files.FetchRows(ctx, segment.Background, file, file, data)
 }
 
-// SurveyFound is a surveyor for the pieces of a manifest in lost+found.
+// SurveyFound is an upkeep.Surveyor for the pieces of a manifest in lost+found, which may be on any node.
 func (lf *LostAndFound) SurveyFound(ctx context.Context, groups *placement.Groups, listed []replica.Piece, d replica.Depth) ([]replica.Piece, [][]replica.Condition, error) {
 	pieces := slices.Clone(listed)
 	if err := lf.Locate(ctx, groups, pieces); err != nil {

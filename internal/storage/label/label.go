@@ -21,7 +21,7 @@ type Label struct {
 	Members []member `json:"members,omitempty"`
 }
 
-// member is a replica.Member without its site, which the group's place gives.
+// member describes one file of a stripe. Its site is not stored, since the group's place gives that.
 type member struct {
 	Name segment.Name `json:"name"`
 	Size int64        `json:"size"`
@@ -41,7 +41,7 @@ type head struct {
 	Need segment.Need `json:"need,omitempty"`
 }
 
-// Old marks a file of format 1. It is in no group, and is kept while its owner is Old.
+// Old marks a file of format 1. It is in no group, and is kept while the catalog says that its owner is Old.
 var Old = segment.Label{Group: "old", Data: "old"}
 
 // Of returns the label of a piece that a holding keeps.
@@ -67,7 +67,7 @@ func (l Label) In(g placement.Group) segment.Label {
 	return segment.Label{Group: g.Whole().String(), Data: string(data)}.With(l.Need)
 }
 
-// Parse reports whether a file is in a group.
+// Parse decodes a stored label. ok is false if the file has none, and so is in no group.
 func Parse(stored segment.Label) (l Label, ok bool) {
 	n, err := binary.Decode(append([]byte(stored.Data), byte(segment.Undecided)), binary.LittleEndian, &l.head)
 	if err == nil && n < len(stored.Data) {
@@ -78,10 +78,10 @@ func Parse(stored segment.Label) (l Label, ok bool) {
 	return l, err == nil
 }
 
-// FurtherSlot is the slot whose names the files have on further homes.
+// FurtherSlot says how further copies are named: as the files of the group's first home are.
 const FurtherSlot = 0
 
-// NameIn returns the file's name in a slot of its group.
+// NameIn returns the name of the file that the home in some slot of the group has.
 func (l Label) NameIn(slot int) segment.Name {
 	if l.K > 0 {
 		return l.Members[slot].Name
@@ -89,13 +89,14 @@ func (l Label) NameIn(slot int) segment.Name {
 	return l.Names[slot]
 }
 
-// RoleOf returns that of a file in its stripe, or 0 for a whole copy.
+// RoleOf returns a file's position in its stripe, or 0 for a whole copy.
 func RoleOf(e segment.Entry) int {
 	l, _ := Parse(e.Label)
 	return max(0, slices.IndexFunc(l.Members, func(m member) bool { return m.Name == e.Name }))
 }
 
-// FileIn describes the file of a slot, given where to look for it. For a stripe, sources must list a place for every member.
+// FileIn describes the file that one slot should have, given the places where it may be read.
+// For a stripe, sources must list a place for every file.
 func (l Label) FileIn(slot int, sources []replica.Copy) replica.Piece {
 	if l.K == 0 {
 		file := replica.Blob(l.Size)
@@ -116,7 +117,7 @@ func (l Label) FileIn(slot int, sources []replica.Copy) replica.Piece {
 	return file
 }
 
-// IsMisnamed reports whether a file has the name for another slot.
+// IsMisnamed reports whether a file on the home in some slot has the name that belongs in another.
 func IsMisnamed(e segment.Entry, slot int) bool {
 	l, _ := Parse(e.Label)
 	return e.Name != l.NameIn(slot)

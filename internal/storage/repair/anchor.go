@@ -17,7 +17,8 @@ import (
 
 type anchors = map[placement.Group]placement.Anchor
 
-// anchoredGroups adds to the links that were measured what the versions that are distributed by scan or by stream, or have paired mirrors, ask of their groups.
+// anchoredGroups returns the limits on where a rebalance may move each group. They come from the hard links that were measured,
+// and from the versions that are distributed by scan or by stream, or have paired mirrors.
 func (rep *Repairer) anchoredGroups(ctx context.Context, w measurement) (anchors, error) {
 	anchored := maps.Clone(w.linked)
 	for v, err := range rep.versions.Records(ctx, "") {
@@ -35,7 +36,7 @@ func (rep *Repairer) anchoredGroups(ctx context.Context, w measurement) (anchors
 	return anchored, nil
 }
 
-// anchor adds those of one version.
+// anchor adds the limits that one version puts on its groups.
 func (rep *Repairer) anchor(ctx context.Context, ref signal.Ref, anchored anchors) error {
 	v, err := rep.versions.Load(ctx, ref)
 	if err != nil {

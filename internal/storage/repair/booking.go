@@ -14,7 +14,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
-// A half copy is kept until its group's move has ended, since it may be the only sound copy of some rows. So moves that
+// An unfinished copy of a group is kept until the move has ended, since it may be the only sound copy of some rows. So moves that
 // filled a disk together could each keep the others from ending. Instead a move first books room for its whole group,
 // and copies nothing to a disk that can't take it all. A group that no disk can take is split into some that fit.
 //
@@ -31,7 +31,7 @@ const (
 	mostSlices = 1024
 )
 
-// roomRequest asks whether a segment has room for what it lacks of a group.
+// roomRequest asks whether a segment has room for the files of a group that it lacks.
 type roomRequest struct {
 	Segment int             `json:"segment"`
 	Group   placement.Group `json:"group"`
@@ -52,7 +52,7 @@ type roomReply struct {
 	Disk string `json:"disk,omitempty"`
 }
 
-// bookings is the moves that one disk has taken on.
+// bookings is the moves for which one disk is keeping room.
 type bookings struct {
 	turn  chan struct{} // full while moves is in use
 	moves map[upkeep.Shard]booking
@@ -120,14 +120,15 @@ func (rep *Repairer) book(ctx context.Context, sh upkeep.Shard, place placement.
 	return false, cmp.Or(rep.split(ctx, place, slot, placement.Cut(sh.Group, place.Homes, size.Slices, goals)), version.ErrRaced)
 }
 
-// fitsButForHalfCopy reports whether a group would fit, given also the room that its own files take on the site that it is going to.
-// Its parts then either keep those files, or give that room back as they end their moves.
+// fitsButForHalfCopy reports whether a group would fit, counting as free the room that its unfinished copy takes on the site that it is going to.
+// After a split, each part either keeps its files there, or frees their room as its move ends.
 func (rep *Repairer) fitsButForHalfCopy(ctx context.Context, g placement.Group, site replica.Site, all []placement.Slice, rooms []int64) bool {
 	half, _ := rep.askSize(ctx, site, g, 0) // one that does not answer has none
 	return placement.Fit(all, append(slices.Clip(rooms), half.Room), false) != nil
 }
 
-// redirect gives one slot of a group's goal to a site that has room, but for some, and then returns ErrRaced. If none has, it returns a site of each disk, and its room.
+// redirect looks for another site with room for one slot of a group's goal, leaving out those in not. If it finds one, it commits the new goal
+// and returns ErrRaced. Otherwise it returns one site of each disk that it asked, and that disk's free room.
 func (rep *Repairer) redirect(ctx context.Context, r roomRequest, place placement.Place, slot int, short bool, not []replica.Site) (sites []replica.Site, rooms []int64, _ error) {
 	within, err := rep.listOf(ctx, r.Group)
 	if err != nil {
@@ -162,7 +163,7 @@ func (rep *Repairer) redirect(ctx context.Context, r roomRequest, place placemen
 	return sites, rooms, nil
 }
 
-// split commits the parts of a group, each with its own site in one slot of its goal. One that has Nowhere keeps the group's.
+// split commits the parts of a group, each with its own site in one slot of its goal. A part that is sent Nowhere keeps the group's goal.
 func (rep *Repairer) split(ctx context.Context, place placement.Place, slot int, parts []placement.Part) error {
 	places := place.Split(parts)
 	parts = slices.DeleteFunc(parts, func(p placement.Part) bool { return p.To.At(slot).Segment == placement.Nowhere })
@@ -225,7 +226,7 @@ func (rep *Repairer) bookHere(ctx context.Context, r roomRequest) (reply roomRep
 	return reply, nil
 }
 
-// stillBooked forgets the moves that are complete, have gone elsewhere or stand still, and returns the room that the rest need.
+// stillBooked forgets the moves that are complete, redirected or stalled. It returns the room that the rest still need.
 func (rep *Repairer) stillBooked(ctx context.Context, moves map[upkeep.Shard]booking) (bytes int64, _ error) {
 	if len(moves) == 0 {
 		return 0, nil
@@ -257,7 +258,7 @@ func (rep *Repairer) lacks(r roomRequest) int64 {
 	return max(0, r.Room-rep.env.DigestOf(sh).Room)
 }
 
-// freeRoom is for work that has found no site for a copy. If some are full, the caches give up their room for its next try.
+// freeRoom is for work that has found no site for a copy. If some disks are full, it empties the caches for the next try.
 func (rep *Repairer) freeRoom(ctx context.Context) {
 	if len(rep.files.Roster().Full) > 0 {
 		rep.files.EmptyCaches(ctx)

@@ -22,7 +22,7 @@ func (rep *Repairer) compare(ctx context.Context, sh upkeep.Shard, place placeme
 	return rep.compareWith(ctx, sh, place, digest, anySite)
 }
 
-// compareInReach is compare for the homes of stripes that are left while others are out. It does that once for each doubt.
+// compareInReach is like compare, but skips the homes that are out. It is only for stripes, and runs once each time that the shard becomes dirty.
 func (rep *Repairer) compareInReach(ctx context.Context, sh upkeep.Shard, place placement.Place, digest segment.Digest) placement.Outcome {
 	if sh.Group.K == 0 {
 		return placement.Outcome{}
@@ -49,7 +49,7 @@ func (r *scheduler) oncePerChange(sh upkeep.Shard, compare func() placement.Outc
 	return placement.Outcome{}
 }
 
-// compareWith is compare for only some homes.
+// compareWith sends a shard's digest to the homes that with picks, and offers all its files to those whose own differs.
 func (rep *Repairer) compareWith(ctx context.Context, sh upkeep.Shard, place placement.Place, digest segment.Digest, with func(replica.Site) bool) placement.Outcome {
 	here, homes := rep.env.Site(sh.Segment), place.Homes
 	digests := map[segment.Need]segment.Digest{}

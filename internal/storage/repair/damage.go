@@ -23,14 +23,15 @@ type backoff struct {
 	wait   time.Duration
 }
 
-// doubled returns that after another. It grows from a tick to a writer's term, since a file may be lost for good.
+// doubled returns the wait after one more failure. It grows from a tick to a writer's term, since a file may be lost for good.
 func (b backoff) doubled(pace time.Duration) backoff {
 	return backoff{monotonic.Now(), min(max(2*b.wait, pace), version.TermPaces*pace)}
 }
 
-// MendDamage restores the files that a read here found missing or rotten. One that has merely moved is needed by nothing.
+// MendDamage copies again the files that a read here found missing or rotten. A file that is missing because its group has moved needs nothing.
 //
-// Invariant: a report is forgotten only once its file is mended or needless. A mark of degraded won't do, since the janitor mends no further copy.
+// Invariant: a report is forgotten only once its file is mended or not needed. Marking the version as degraded is not enough,
+// since the janitor mends no further copy.
 func (rep *Repairer) MendDamage(ctx context.Context) (failure error) {
 	reports := rep.files.Damaged()
 	var fresh []segment.Name
@@ -76,7 +77,7 @@ func (rep *Repairer) MendDamage(ctx context.Context) (failure error) {
 // errUncommitted says that an owner has listed no files so far, but may yet.
 var errUncommitted = errors.New("the files have yet to be committed")
 
-// mendFiles returns the files that it can't mend. Unless those are further copies, it marks their versions as degraded.
+// mendFiles mends some of one owner's files, and returns those that it can't. Unless they are further copies, it marks their versions as degraded.
 func (rep *Repairer) mendFiles(ctx context.Context, owner uint64, names map[segment.Name]bool) (map[segment.Name]bool, error) {
 	owners, err := rep.versions.Owners(ctx, []uint64{owner}, true)
 	if err != nil {
@@ -134,7 +135,8 @@ func (rep *Repairer) mendFiles(ctx context.Context, owner uint64, names map[segm
 	return unmended, rep.env.MarkDegraded(ctx, degraded)
 }
 
-// mayAwaitStripes reports whether a copy that a read has missed here is left to the janitor. If it were linked from a stripe, its other copy would be made too.
+// mayAwaitStripes reports whether a missing copy is to be left to the janitor. After a restore with loss, its rows may be in stripes in lost+found.
+// Linking it from there would have its second copy made too, which taking up the stripes avoids.
 func (rep *Repairer) mayAwaitStripes(ctx context.Context, groups *placement.Groups, listed replica.Piece, c replica.Copy) bool {
 	if restored, err := rep.env.RestoredEntry(ctx); err != nil || restored.Rev == 0 || rep.files.Local()[c.Segment].IsRotten(c.File) {
 		return false

@@ -21,15 +21,15 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
-// A group's further homes are given their copies after the commit, so no writer waits for them or fails for lack of them.
-// They take only the files whose labels ask for it. So a group that was named none can gain one, without all its files gaining a copy.
+// A further home has a group's third copies. They are made after the commit, so no writer waits for them or fails for lack of them.
+// It takes only the files whose labels ask for a third copy. So a group can get a further home later, without all its files being copied.
 //
-// Invariant: nothing counts on a further copy that it has not just seen. The doubts, audits and moves are about the homes alone.
+// Invariant: nothing counts on a further copy that it has not just seen. Audits and moves deal only with the homes.
 
 // fillWidth is how many shards a filler works on at once.
 const fillWidth = 2
 
-// filler makes the further copies of this node's files that have one need. Pages have their own, and so never wait behind rows.
+// filler makes the further copies of this node's files. There is one for pages and one for rows, so that pages never wait behind rows.
 // What it remembers only saves work.
 type filler struct {
 	*Repairer
@@ -45,11 +45,11 @@ type filler struct {
 // fillProgress is the bytes of a shard that its further homes should have, and about how many they do.
 type fillProgress struct{ wanted, copied int64 }
 
-// circumstances is what must stay the same for further homes to keep the files that they have shown.
+// circumstances sums up what could cost further homes their files. While it stays the same, they need not be asked again.
 type circumstances struct {
 	place, start int64 // the revisions of the group's place, and of the latest start of this node or of theirs
 	review       int
-	tight        bool // one has no room to spare, and so may delete rows
+	tight        bool // one is short of room, and so may delete rows
 }
 
 type fillState struct {
@@ -110,7 +110,7 @@ func (f *filler) round(ctx context.Context, groups *placement.Groups, startOf fu
 	return err
 }
 
-// look brings the states up to date. The files that were fresh at the last tick, and were not offered, put their shards in doubt.
+// look brings the states up to date. A shard whose fresh files were not offered at the last tick must be compared again.
 func (f *filler) look(groups *placement.Groups, startOf func(node int) int64) {
 	f.ticks++
 	fresh := map[upkeep.Shard][]segment.Entry{} // by whole groups
@@ -217,13 +217,13 @@ func (f *filler) seekRoom(ctx context.Context, sh upkeep.Shard, now upkeep.Shard
 	return f.versions.SetPlace(ctx, sh.Group, next)
 }
 
-// appointed returns a place with the further homes that it should have, if it is to keep some where it can.
+// appointed returns a place with the further homes that it should have. It prefers those in keep.
 func (rep *Repairer) appointed(g placement.Group, place placement.Place, keep placement.Slots) placement.Place {
 	roster := rep.files.Roster()
 	return place.WithFurther(placement.Appoint(roster, rep.versions.View(roster), place.Homes, keep, max(placement.FurtherHomes, g.Further.Len())))
 }
 
-// askFurther compares some sites' files of one need with a digest. It returns the least that any of them says.
+// askFurther sends the digest of some files to some further homes. It returns the worst of their answers, field by field.
 func (rep *Repairer) askFurther(ctx context.Context, g placement.Group, sites placement.Slots, need segment.Need, digest segment.Digest) (least taken, _ error) {
 	for i, site := range sites.All() {
 		var reply taken
@@ -257,7 +257,7 @@ func (rep *Repairer) offerFurther(ctx context.Context, sh upkeep.Shard, place pl
 	return nil
 }
 
-// AddFurtherCopies does a round of that work for all of this node's files now, as the background work does when it is due.
+// AddFurtherCopies makes the further copies of all this node's files now, as the background work does when they are due.
 func (rep *Repairer) AddFurtherCopies(ctx context.Context) error {
 	failure := rep.collector.DecideNeeds(ctx)
 	if groups, err := rep.versions.Groups(ctx); err == nil { // or the fillers report it
@@ -280,7 +280,7 @@ func (rep *Repairer) noteLabel(file upkeep.File) {
 	}
 }
 
-// WithFurtherCopies has a page's further homes take their copies now, and not when the filler comes to it. It returns a new survey of the page.
+// WithFurtherCopies gives a page its further copies now, without waiting for the filler. It returns a new survey of the page.
 func (rep *Repairer) WithFurtherCopies(ctx context.Context, groups *placement.Groups, page replica.Piece, depth replica.Depth) (replica.Piece, []replica.Condition, error) {
 	file := offered{Label: label.Of(page, version.HoldingID{}), Sources: groups.Locate(page).Copies, Bare: true}
 	file.Need = segment.FurtherAlways

@@ -17,7 +17,8 @@ import (
 
 // This file deletes the files of a shard whose group has left its segment.
 
-// handOver deletes a shard that is on none of its group's homes, file by file as all say that they have them. A further home keeps its own.
+// handOver deletes a stray shard, which is one on a segment that its group has left. Each file goes once the homes say that they have it.
+// If the segment is a further home, the further copies stay.
 func (rep *Repairer) handOver(ctx context.Context, sh upkeep.Shard) placement.Outcome {
 	return rep.whileLeaving(ctx, sh, func(place placement.Place, discard func([]upkeep.File) error) placement.Outcome {
 		//guard:handover-settled place.Next != nil
@@ -41,7 +42,7 @@ func (rep *Repairer) handOver(ctx context.Context, sh upkeep.Shard) placement.Ou
 	})
 }
 
-// whileLeaving runs work that deletes files of a stray shard. It returns ErrRaced if the shard is no longer one.
+// whileLeaving runs a deletion from a stray shard. It fails with ErrRaced if the group has been sent back to this segment.
 func (rep *Repairer) whileLeaving(ctx context.Context, sh upkeep.Shard, work deletion) placement.Outcome {
 	return rep.whileDeleting(ctx, sh, func(place placement.Place, discard func([]upkeep.File) error) placement.Outcome {
 		//guard:handover-stray !place.IsStray(rep.env.Site(sh.Segment))
@@ -52,13 +53,13 @@ func (rep *Repairer) whileLeaving(ctx context.Context, sh upkeep.Shard, work del
 	})
 }
 
-// deletion discards some files of a shard, given the place of its group.
+// deletion chooses files of a shard and passes them to discard, given the place of the shard's group.
 type deletion func(place placement.Place, discard func([]upkeep.File) error) placement.Outcome
 
-// whileDeleting runs a deletion.
+// whileDeleting runs a deletion, safely against moves.
 //
-// The group might be sent here meanwhile, by a node that would count on these very files. So this
-// segment refuses offers first, and reads the place afterwards: a move either shows there, or waits for the end.
+// Another node might send the group here meanwhile, and count on these very files. So the segment first refuses offers, and only then
+// reads the group's place. A move either shows in that place, or has its offers refused until the deletion has ended.
 func (rep *Repairer) whileDeleting(ctx context.Context, sh upkeep.Shard, work deletion) placement.Outcome {
 	if _, busy := rep.leaving.LoadOrStore(sh, true); busy {
 		return placement.Outcome{Wait: placement.Deleting}
@@ -91,8 +92,8 @@ func (rep *Repairer) whileDeleting(ctx context.Context, sh upkeep.Shard, work de
 	return out
 }
 
-// staying returns a shard's segment, unless some of its files may be about to be deleted. They may be leaving
-// as those of a larger or smaller group, since nodes hear of a split at different times.
+// staying returns a shard's segment, or an error if some of the shard's files may be about to be deleted. It also looks at overlapping
+// groups, since nodes hear of a split at different times.
 func (rep *Repairer) staying(sh upkeep.Shard) (*segment.Segment, error) {
 	seg := rep.files.Local()[sh.Segment]
 	if seg == nil {

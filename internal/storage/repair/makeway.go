@@ -14,14 +14,14 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
-// All the free room may be on a node that has a file of the group which needs it, and so can't take another.
-// Other groups then go to that node, from the disks that the first could use.
+// A group may need room when all the free room is on a node that already has one of its files, and so can't take another.
+// Other groups then make way: they move to that node from the disks that the first group could use.
 //
-// Invariant: they go only to a disk with more room than all those have together, so no two groups push others to and fro.
+// Invariant: they go only to a disk with more room than all those disks have together, so no two groups push others to and fro.
 
 const makeWayPath = "/node/maintain/make-way"
 
-// wayRequest asks a segment to send some Room of its groups to a site that has so much Free.
+// wayRequest asks a segment to move about Room bytes of its groups to another site, which has Free bytes for them.
 type wayRequest struct {
 	Segment int          `json:"segment"`
 	Room    int64        `json:"room"`
@@ -29,7 +29,7 @@ type wayRequest struct {
 	Free    int64        `json:"free"`
 }
 
-// makeWay is for a shard whose group must move, and has no room or no node to go to. It reports whether room is being made.
+// makeWay asks other groups to move, so as to free room for one that has nowhere to go. It reports whether any are doing so.
 func (rep *Repairer) makeWay(ctx context.Context, sh upkeep.Shard, place placement.Place, stuck placement.Cause) bool {
 	roster := rep.files.Roster()
 	view := rep.versions.View(roster)
@@ -79,8 +79,8 @@ func (rep *Repairer) makeWay(ctx context.Context, sh upkeep.Shard, place placeme
 	return leaving > 0
 }
 
-// settledSites returns those that a group is sure to have: the homes that may stay, whatever its goal says of them,
-// and if several may not, the new ones that have room for it.
+// settledSites returns the sites that a group is sure to end up on, whose nodes can therefore take no other file of it.
+// They are the homes that may stay, and if several must be replaced, the new ones that have room.
 func (rep *Repairer) settledSites(ctx context.Context, h placement.Housed, room int64) placement.Slots {
 	homes := h.Place.Homes
 	sites := slices.DeleteFunc(homes.Sites(), rep.versions.View(rep.files.Roster()).Spent)
@@ -101,7 +101,7 @@ type siteRoom struct {
 	free int64
 }
 
-// roomiestFirst asks up to mostAsked sites for their room. That of a disk counts for only one of its segments.
+// roomiestFirst asks up to mostAsked sites for their free room, and sorts them by it. A disk's room counts for only one of its segments.
 func (rep *Repairer) roomiestFirst(ctx context.Context, g placement.Group, sites []replica.Site) (rooms []siteRoom) {
 	disks := map[int][]string{}
 	for _, i := range rand.Perm(len(sites))[:min(len(sites), mostAsked)] {
@@ -116,7 +116,7 @@ func (rep *Repairer) roomiestFirst(ctx context.Context, g placement.Group, sites
 	return rooms
 }
 
-// makeWayHere answers a wayRequest with the room of what is now on its way there.
+// makeWayHere answers a wayRequest. It returns the bytes that are now on their way to the other site.
 func (rep *Repairer) makeWayHere(ctx context.Context, r wayRequest) (leaving int64, _ error) {
 	groups, err := rep.versions.Groups(ctx)
 	if err != nil {
@@ -149,7 +149,7 @@ func (rep *Repairer) makeWayHere(ctx context.Context, r wayRequest) (leaving int
 	return leaving, nil
 }
 
-// sendAside begins to move as much of a group as a request wants, and returns its room.
+// sendAside begins to move as much of a group as a request wants, splitting it if need be. It returns the room that this will free.
 func (rep *Repairer) sendAside(ctx context.Context, h placement.Housed, r wayRequest) (sent int64, _ error) {
 	sh, homes := upkeep.Shard{Segment: r.Segment, Group: h.Group}, h.Place.Homes
 	slot, all := slices.Index(homes.Sites(), rep.env.Site(r.Segment)), rep.slicesOf(sh, 1+rep.env.DigestOf(sh).Bytes/mostSlices)

@@ -8,7 +8,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/upkeep"
 )
 
-// Margins is how safe the groups were at the last tick, in the bytes of one copy. Each is counted by the site that leads it.
+// Margins says how many bytes could lose how many more nodes, as of the last tick. It counts one copy of each piece, on the site that leads its group.
 type Margins struct {
 	Bytes map[int]int64 `json:"bytes,omitempty"` // by margin
 	// Short is those that should have further copies, and have too few copies within reach.
@@ -32,7 +32,7 @@ func (m *Margins) Add(o Margins) {
 	}
 }
 
-// Margins returns this node's part.
+// Margins returns this node's part of the cluster's.
 func (rep *Repairer) Margins() (all Margins) {
 	r := &rep.scheduler
 	r.mu.Lock()

@@ -36,7 +36,7 @@ type contents struct {
 	Leaving bool `json:"leaving,omitempty"`
 }
 
-// measureHere first deletes the files that are known to be unused, and labels the new ones.
+// measureHere returns what this node's disks hold. It first deletes the files that are known to be garbage, and labels the new ones.
 func (rep *Repairer) measureHere(ctx context.Context, r measureRequest) (c contents, _ error) {
 	notices, _, err := rep.versions.Catalog.List(ctx, version.SweepPrefix, catalog.ListOptions{})
 	if err != nil {
@@ -105,7 +105,7 @@ func groupsAtHome(groups *placement.Groups, site replica.Site, files []segment.E
 	return in
 }
 
-// sharingOwners returns, in order, those of lost+found and of the spares of proven versions.
+// sharingOwners returns, in order, the owners whose files may be hard links to others': those of lost+found, and of proven versions' spares.
 func (rep *Repairer) sharingOwners(ctx context.Context) (owners []uint64, _ error) {
 	found, err := rep.versions.FoundHoldings(ctx)
 	if err != nil {
@@ -127,7 +127,7 @@ func (rep *Repairer) sharingOwners(ctx context.Context) (owners []uint64, _ erro
 	return upkeep.Union(owners), nil
 }
 
-// measurement is what all the disks hold, or will once the moves under way have ended.
+// measurement is how full all the disks are, or will be once the moves under way have ended.
 type measurement struct {
 	*placement.Usage
 	staying, moving []placement.Move
@@ -138,7 +138,7 @@ type measurement struct {
 	held *placement.Usage
 }
 
-// measure asks every node what it holds. It fails while copies are being rebuilt, which matters more, and changes the answer.
+// measure asks every node what it holds. It fails while copies are being rebuilt, since that matters more than a rebalance, and changes the answer.
 func (rep *Repairer) measure(ctx context.Context) (w measurement, _ error) {
 	s, roster := rep.versions, rep.files.Roster()
 	if err := rep.env.CheckSteady(roster); err != nil {

@@ -39,6 +39,7 @@ type offer struct {
 	Further bool `json:"further,omitempty"`
 }
 
+// offered is one file of an offer: its label, and where to read it.
 type offered struct {
 	label.Label
 	// Sources has, for a stripe, the places of all its files.
@@ -51,6 +52,7 @@ type offered struct {
 	Wrong bool `json:"wrong,omitempty"`
 }
 
+// taken is the answer to an offer.
 type taken struct {
 	Same bool `json:"same,omitempty"`
 	// Files and Bytes are those in the segment's own digest.
@@ -62,7 +64,7 @@ type taken struct {
 	Unreadable []int `json:"unreadable,omitempty"`
 }
 
-// send makes an offer. If a site has no room for what it lacks, the caches give up theirs, and its group begins to leave it.
+// send makes an offer. If the site lacks room, it empties the caches and begins to move the group off that site.
 func (rep *Repairer) send(ctx context.Context, o offer) (reply taken, err error) {
 	if err = rep.peers.Call(ctx, o.To.Node, offerPath, o, &reply); errors.Is(err, errs.Overloaded) {
 		rep.files.EmptyCaches(ctx)
@@ -120,16 +122,16 @@ func (rep *Repairer) take(ctx context.Context, o offer) (reply taken, _ error) {
 	return reply, nil
 }
 
-// serving is a shard as it is offered for one slot.
+// serving identifies an answer of allServe: a shard with some files, as the home in one slot.
 type serving struct {
 	upkeep.Shard
 	slot   int
 	digest segment.Digest
 }
 
-// allServe reports whether a shard's files can be read as the copies of one slot, which their digest does not show.
-// Some may be known to be unreadable. And a disk from before the group left and came back may have them under the other slot's names.
-// Each of the many other homes of stripes asks, so for those one walk serves for a while.
+// allServe reports whether a shard's files can be read as those of one slot, which equal digests do not show. Some may be known to be rotten.
+// And a disk from before the group left and came back may have them under another slot's names.
+// Each of the many other homes of stripes asks, so for stripes the answer is cached.
 func (rep *Repairer) allServe(sh serving) bool {
 	if at, ok := rep.served.Get(sh); ok && time.Since(at) < upkeep.ReviewPaces/2*rep.versions.Pace {
 		return true
@@ -194,14 +196,14 @@ func (rep *Repairer) restore(ctx context.Context, to replica.Copy, f offered, sl
 	return err
 }
 
-// tally counts the files of a shard that were offered.
+// tally counts the files of a shard that were offered and could not be copied.
 type tally struct {
 	unreadable int // those that could not be copied
 	unreached  int // those of them of which a copy may yet be read
 }
 
-// spread offers a shard's files to the sites in some slots, and calls done with the files that all of those now have.
-// A file of a stripe belongs in one slot, so it counts if that one has it, whatever the others lack.
+// spread offers a shard's files to the sites in some slots, and calls done with each batch of files that all of those now have.
+// A file of a stripe belongs in only one slot, so only that slot's answer counts for it.
 func (rep *Repairer) spread(ctx context.Context, sh upkeep.Shard, from placement.Place, to placement.Slots, slots []int, done func([]upkeep.File) error) (result tally, _ error) {
 	seg := rep.files.Local()[sh.Segment]
 	for entries := range rep.env.BatchesOf(sh) {
@@ -257,7 +259,7 @@ func (rep *Repairer) spread(ctx context.Context, sh upkeep.Shard, from placement
 	return result, seg.Status().Failure // a failed disk lists nothing
 }
 
-// stillHeld returns the entries whose holdings still exist, each with its offer and holding. It leaves the others to the collector.
+// stillHeld returns those of some files whose holdings still exist, each with its offer and holding. It has the collector look at the others.
 func (rep *Repairer) stillHeld(ctx context.Context, seg *segment.Segment, entries []segment.Entry, from placement.Place) (files []upkeep.File, offers []offered, holdings []*version.Holding, _ error) {
 	ids := make([]version.HoldingID, len(entries))
 	for i, e := range entries {

@@ -38,9 +38,9 @@ func (rep *Repairer) giveWayToJobs(ctx context.Context, file replica.Piece, to r
 	return func() {}
 }
 
-// restsFor returns how many times as long as it takes to rebuild a file the node is then to rest.
+// restsFor returns how long the node is to rest after it rebuilds a file, as a multiple of the time that this takes.
 //
-// Invariant: it is 0 for a file that can be copied, and for one whose stripe could not lose another.
+// Invariant: it is 0 for a file that can simply be copied, and for one whose stripe could not lose another.
 func restsFor(file replica.Piece, to replica.Copy, serves func(replica.Copy) bool) int {
 	if file.Stripe == nil || slices.ContainsFunc(file.Copies, func(c replica.Copy) bool { return c != to && serves(c) }) {
 		return 0

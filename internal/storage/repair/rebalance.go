@@ -45,7 +45,7 @@ func (rep *Repairer) Rebalancing(ctx context.Context) (state api.Rebalancing, _ 
 	return state, err
 }
 
-// SetRebalancing has the janitor even out the disks, unless it is at that already, or has it stop.
+// SetRebalancing asks the janitor to begin evening out the disks, or to stop. It does nothing if that is already so.
 func (rep *Repairer) SetRebalancing(ctx context.Context, run bool) (state api.Rebalancing, _ error) {
 	ctx, err := rep.versions.Catalog.TakeTurn(ctx, "rebalance")
 	if err != nil {
@@ -279,7 +279,7 @@ func (r *rebalancer) callOffStuck(ctx context.Context, groups *placement.Groups,
 	return going
 }
 
-// prospect is how a node fares with its part in a group's move.
+// prospect is a node's report on its part in a group's move.
 type prospect struct {
 	HasFiles bool `json:"has_files,omitempty"`
 	// Failure says why it keeps failing, and GivenUp that the move should be called off for that.

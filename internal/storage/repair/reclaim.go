@@ -17,7 +17,7 @@ import (
 // reclaimTries is how often a shard may fail to give back its room before writers stop waiting for that.
 const reclaimTries = 3
 
-// reclaimer gives back the room of this node's further copies of rows when a disk needs it, and tells each segment how much that could be.
+// reclaimer deletes this node's further copies of rows when a disk needs their room, and tells each segment how much room that would be.
 // It runs apart from the fillers, so that no writer waits behind the making of copies.
 type reclaimer struct {
 	*Repairer
@@ -74,7 +74,7 @@ func (r *reclaimer) round(ctx context.Context, groups *placement.Groups) (failur
 	return failure
 }
 
-// giveBack hands a shard over. After a restore with loss, what seems a further copy may be a home's, so its group is retraced first.
+// giveBack deletes a shard of further copies, by handing it over. After a restore with loss, they may really be a home's files, so the group is retraced first.
 func (r *reclaimer) giveBack(ctx context.Context, sh upkeep.Shard) placement.Outcome {
 	if err := r.scheduler.retraceOnce(ctx, sh); errors.Is(err, version.ErrRaced) || errors.Is(err, version.ErrSplit) {
 		return placement.Outcome{Wait: placement.Regrouped}

@@ -17,25 +17,25 @@ import (
 
 // This file ends the move of a group.
 //
-// Invariant: a segment becomes a home only once it has every file that the old homes can give. Each old home offers its
-// share to all the new ones, remembers that it has, and asks the other old homes. The last to finish commits.
+// Invariant: a segment becomes a home only once it has every file that the old homes can give. Each old home pushes its
+// shard to all the new ones, remembers that it has, and asks the other old homes. The last to finish commits.
 
 const pushedPath = "/node/maintain/given"
 
-// attempt is one try at a move. If the place changes, or a new home starts again and so may have lost what it was given, another begins.
+// attempt identifies one try at a move. Another begins if the group's place changes, or if a new home restarts and so may have lost what it was given.
 type attempt struct {
 	Place int64 `json:"place"` // the revision of the group's place
 	Start int64 `json:"start"` // that of the latest start of any new home's node
 }
 
-// push is a shard that its group's new homes have been given in full, or else have no room for.
+// push records that the new homes have all of a shard's files as of some digest, or else that they have no room for them.
 type push struct {
 	attempt
 	digest segment.Digest
 	noRoom bool
 }
 
-// pushQuestion asks an old home how far it has come.
+// pushQuestion asks an old home whether it has pushed its shard in some attempt.
 type pushQuestion struct {
 	Segment int             `json:"segment"`
 	Group   placement.Group `json:"group"`
@@ -102,7 +102,8 @@ func (rep *Repairer) finishMove(ctx context.Context, sh upkeep.Shard, place plac
 	return "", s.Commit(ctx, slices.Concat(conds, unstarted), ops...)
 }
 
-// push offers a shard to its group's new homes, unless it has already. A file of which no copy is left holds up nothing: its version is marked as degraded.
+// push copies a shard to its group's new homes, unless it has already. It returns what holds that up, if anything.
+// A file of which no copy is left does not hold it up: its version is marked as degraded instead.
 func (rep *Repairer) push(ctx context.Context, sh upkeep.Shard, place placement.Place, try attempt) (held placement.Cause, _ error) {
 	if rep.hasPushed(sh, try) {
 		return "", nil
@@ -152,7 +153,7 @@ func (rep *Repairer) hasPushed(sh upkeep.Shard, try attempt) bool {
 	return ok && last == push{try, rep.env.DigestOf(sh), false}
 }
 
-// pushedByHomes returns how many files a group's old homes have given, or else what holds one of them up.
+// pushedByHomes asks a group's old homes how many files they have pushed. If one has yet to finish, it returns the cause.
 func (rep *Repairer) pushedByHomes(ctx context.Context, g placement.Group, place placement.Place, try attempt) (files int, held placement.Cause, _ error) {
 	roster, stopped := rep.files.Roster(), false
 	// A stripe's home that keeps its slot has nothing to give but news of stripes, which enough others have too.

@@ -14,7 +14,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
-// This file takes one shard through its steps. repairer.go decides when.
+// This file takes one shard through its steps. scheduler.go decides when.
 
 // failed returns the outcome of a try that ended with an error, or with none.
 func failed(err error) placement.Outcome { return placement.Outcome{Err: err} }
@@ -88,8 +88,8 @@ func (rep *Repairer) repair(ctx context.Context, sh upkeep.Shard, digest segment
 	}
 }
 
-// stay is the step of a shard that should move, but has nowhere to go. It is never done. That may last until disks are added,
-// which takes restarts, so the homes are compared meanwhile: or no audit would end, and no second node could be stopped.
+// stay carries out placement.Stay, for a group that should move but has nowhere to go. That may last until disks are added, which takes restarts.
+// So it compares the homes meanwhile. Otherwise no audit would end, and no second node could be stopped.
 func (rep *Repairer) stay(ctx context.Context, sh upkeep.Shard, place placement.Place, digest segment.Digest, a placement.Action) (out placement.Outcome) {
 	if a.Why == placement.NoNode {
 		rep.freeRoom(ctx)
@@ -110,7 +110,7 @@ func (rep *Repairer) stay(ctx context.Context, sh upkeep.Shard, place placement.
 	return out
 }
 
-// listOf returns the segments to which a group is confined, if any. The holdings of its files here have the list.
+// listOf returns the segments to which a user has confined a group, if any. It finds them in the holdings of the group's files here.
 func (rep *Repairer) listOf(ctx context.Context, g placement.Group) ([]int, error) {
 	if g.ConfinedTo(nil) {
 		return nil, nil

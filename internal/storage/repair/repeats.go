@@ -19,7 +19,7 @@ import (
 // repeatRest is how many times as long as its last walk a repeatCounter rests.
 const repeatRest = 50
 
-// repeatCounter finds the files of lost+found here that the margins count already, under a version's name or another of its own.
+// repeatCounter finds the files of lost+found on this node that are hard links to files which the margins count already.
 type repeatCounter struct {
 	versions *version.Store
 	env      *upkeep.Env

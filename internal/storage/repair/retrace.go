@@ -18,7 +18,7 @@ import (
 // retraceTries is how many tries at a shard wait for nodes that are late to start. They take about RetryPaces.
 const retraceTries = 5
 
-// retraceOnce is retrace for a shard that was here at the start, until that has succeeded. It comes before any other work on a shard.
+// retraceOnce calls retrace for a shard that was here when the node started, until that has succeeded. It comes before any other work on a shard.
 func (r *scheduler) retraceOnce(ctx context.Context, sh upkeep.Shard) error {
 	r.mu.Lock()
 	state := cmp.Or(r.states[sh], &shardState{untraced: !r.begun})
@@ -37,8 +37,8 @@ func (r *scheduler) retraceOnce(ctx context.Context, sh upkeep.Shard) error {
 	return err
 }
 
-// retrace begins those moves for a shard's group, if its place is from before the restore, and then returns ErrRaced.
-// If patient is set, it fails while a node that is not lost does not answer.
+// retrace sends a shard's group to the sites that have its files, if its place is from before the restore. It then returns ErrRaced.
+// If patient is set, it fails while any node that is not lost does not answer.
 func (rep *Repairer) retrace(ctx context.Context, sh upkeep.Shard, restoredAt int64, patient bool) error {
 	place, err := rep.versions.PlaceOf(ctx, sh.Group)
 	if err != nil || place.Rev >= restoredAt {

@@ -26,8 +26,10 @@ const (
 	repairWidth = 8
 )
 
-// scheduler looks after this node's shards. At each tick it compares each with its group's place,
-// and starts whatever is due. What it remembers only saves work: a node that starts afresh comes to the same end.
+// scheduler decides when each of this node's shards is worked on. At every tick it compares them with their groups' places, and starts workers.
+//
+// A shard is dirty from any event that could have left its homes with different files, such as a restart, until it has been compared with them.
+// Every shard is dirty when the node starts, so nothing here needs to be stored.
 type scheduler struct {
 	*Repairer
 	troubles string // the unfit nodes and segments at the last tick
@@ -37,7 +39,7 @@ type scheduler struct {
 	tasks sync.WaitGroup
 
 	mu    sync.Mutex
-	seen  int64 // the revision up to which starts have been taken up
+	seen  int64 // the revision up to which nodes' starts have been noticed
 	begun bool  // it has been through the shards once
 	// Stripes that could lose another home have a line of their own. Their shards take hours, and must not hold every worker.
 	urgent, calm line
@@ -45,16 +47,16 @@ type scheduler struct {
 	walked       *repeats // the last from before the states' digests
 }
 
-// line is some workers, and the shards that were due at the last tick and have yet to be taken up, the least margin first.
+// line is a pool of workers and their queue: the shards that were due at the last tick, those with the least margin first.
 type line struct {
 	running int
 	queue   []upkeep.Shard
 }
 
 type shardState struct {
-	// changes counts the reasons that there have been to compare the shard with its other home, and compared those dealt with.
+	// changes counts the events that have made the shard dirty, and compared is that count as of the last comparison. It is dirty while they differ.
 	changes, compared int
-	// comparedInReach counts those dealt with among the homes of stripes that were not out.
+	// comparedInReach is the same for comparisons that left out some homes of stripes.
 	comparedInReach  int
 	lacking          []replica.Site // the homes that were last found to have fewer files, and have yet to be given them
 	upkeep.ShardInfo                // at the last tick
@@ -138,14 +140,14 @@ func (r *scheduler) step(ctx context.Context) (err error) {
 	return err
 }
 
-// stuck reports whether a shard's last try left only files that can't be read.
+// stuck reports whether a shard's last try left files that can't be read.
 func (r *scheduler) stuck(sh upkeep.Shard) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.states[sh] != nil && r.states[sh].Last.Unreadable > 0
 }
 
-// nodesOf returns the nodes that a shard here has to do with: this one, its homes, and those that are to be.
+// nodesOf returns the nodes whose restart makes a shard here dirty: this one, and those of its group's present and future homes.
 func (rep *Repairer) nodesOf(place placement.Place) []int {
 	return slices.Concat([]int{rep.versions.Node}, place.Homes.Nodes(), place.Goal().Nodes())
 }
@@ -225,8 +227,8 @@ func (r *scheduler) needsWork(view placement.View, sh upkeep.Shard, state *shard
 	return !placement.Shard{Housed: placement.Housed{Group: sh.Group, Place: state.Place}, Site: r.env.Site(sh.Segment), Compared: compared}.IsIdle(view)
 }
 
-// mayPart reports whether a shard's group is crowded into a rack, and another now has a site for it. That site has no part in the
-// group, so nothing that happens there puts the shard in doubt. The search is costly, so one that fails puts off the next.
+// mayPart reports whether a shard's group has too many homes in one rack, and another rack now has a site for it. That site is not one of
+// the group's, so nothing that happens there makes the shard dirty. The search is costly, so one that fails puts off the next.
 func (r *scheduler) mayPart(view placement.View, racks placement.Racks, sh upkeep.Shard, state *shardState) bool {
 	if !racks.Crowded(sh.Group, state.Place.Homes) || state.Place.Homes.Any(view.Out) {
 		return false
@@ -266,17 +268,18 @@ func (r *scheduler) work(ctx context.Context, sh upkeep.Shard) {
 	}
 }
 
-// Backlog is what a node has yet to compare.
+// Backlog is what a node has yet to compare. An audit of a node ends once it is in no Backlog.
 type Backlog struct {
-	// Seen is the revision up to which it has taken up starts.
-	Seen  int64 `json:"seen"`
+	// Seen is the revision up to which it has noticed nodes' starts.
+	Seen int64 `json:"seen"`
+	// Nodes is the nodes of the dirty shards that could be compared now.
 	Nodes []int `json:"nodes"`
-	// Deferred is the nodes of the shards that are in doubt too, but must wait for a node or a disk.
+	// Deferred is the nodes of the dirty shards that must wait for a node or a disk.
 	Deferred []int `json:"deferred,omitempty"`
 }
 
-// pending returns the nodes of the shards that are in doubt and could be compared now.
-// One that keeps failing stays in doubt, unless a mark or a home that is out shows that its files may have one copy.
+// pending returns this node's Backlog. A shard that keeps failing stays in it, and so blocks the audit,
+// unless status already reports the risk: its version is marked as degraded, or one of its homes is down.
 func (r *scheduler) pending(context.Context, struct{}) (Backlog, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -24,7 +24,8 @@ func (rep *Repairer) isFurtherCopy(f upkeep.File, place placement.Place) bool {
 	return place.Further.Has(rep.env.Site(f.Seg.ID)) && !label.IsMisnamed(f.Entry, label.FurtherSlot) && need != segment.NoFurther && (need != segment.FurtherIfRoom || !f.Seg.Status().Reclaiming)
 }
 
-// shed deletes the files that a further home should not have, or those that a home has under another slot's name as well as its own.
+// shed deletes the files that a site should not have after a change of its part in a group: on a further home, those that need no
+// further copy, and on a home, those named for another slot.
 func (rep *Repairer) shed(ctx context.Context, sh upkeep.Shard, place placement.Place) placement.Outcome {
 	seg, slot := rep.files.Local()[sh.Segment], slices.Index(place.Homes.Sites(), rep.env.Site(sh.Segment))
 	for entries := range rep.env.BatchesOf(sh) {
@@ -63,8 +64,8 @@ func (rep *Repairer) shed(ctx context.Context, sh upkeep.Shard, place placement.
 	return placement.Outcome{}
 }
 
-// passOn gives a group's further homes those of a stray's files that they should have, so that its leaving costs no copy.
-// It succeeds too if the cluster has no node or no room for them.
+// passOn gives a group's further homes the copies that a stray shard has for them, so that its deletion costs no copy.
+// It also succeeds if the cluster has no node or no room for further copies.
 func (rep *Repairer) passOn(ctx context.Context, sh upkeep.Shard, place placement.Place, files []upkeep.File) error {
 	var entries []segment.Entry
 	for _, f := range files {

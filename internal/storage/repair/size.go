@@ -64,8 +64,8 @@ func (rep *Repairer) slicesOf(sh upkeep.Shard, grain int64) []placement.Slice {
 	return placement.Gather(files, grain)
 }
 
-// sizeOfGroup returns the largest of a shard and those on its group's homes. A home may have only some
-// of the files, which would fit where all do not. short says that one lacks some, or can't say.
+// sizeOfGroup returns the size of the largest among a shard and the shards on its group's homes. One home may have only some of the files,
+// which would fit where all do not. short says that some home lacks files, or does not answer.
 func (rep *Repairer) sizeOfGroup(ctx context.Context, sh upkeep.Shard, homes placement.Slots, grain int64) (largest shardSize, short bool) {
 	own, roster := rep.sizeOf(sh, grain), rep.files.Roster()
 	sizes := make([]shardSize, homes.Len())

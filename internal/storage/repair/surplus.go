@@ -13,11 +13,11 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/upkeep"
 )
 
-// A group that was sent from disk to disk has left a stray shard on each. Those are handed over when its move ends, but they may have
-// taken the very room that it needs to end. So while a group has nowhere to go, its strays delete their third and later copies.
+// Each abandoned move leaves files on its target disk, as a stray shard. Strays are deleted when the group's move ends, but they may have
+// taken the very room that it needs to end. So while a group has nowhere to go, its strays delete the files that have two copies elsewhere.
 //
 // Invariant: such a file is deleted only once two other nodes have read theirs from the device, and one of them as a home.
-// A shard vouches for nothing while it is leaving, so no two strays each count on the other.
+// A shard vouches for nothing while it is deleting files, so no two strays each count on the other.
 
 const (
 	holdersPath = "/node/maintain/holders"
@@ -32,7 +32,7 @@ type vouchRequest struct {
 	Reread  bool            `json:"reread,omitempty"`
 }
 
-// dropSurplus deletes the files of a stray shard that have two sound copies elsewhere. No file of a stripe has that.
+// dropSurplus deletes those files of a stray shard that have two sound copies elsewhere. No file of a stripe has that.
 func (rep *Repairer) dropSurplus(ctx context.Context, sh upkeep.Shard) placement.Outcome {
 	if sh.Group.K > 0 {
 		return placement.Outcome{}
@@ -57,7 +57,7 @@ func (rep *Repairer) dropSurplus(ctx context.Context, sh upkeep.Shard) placement
 	})
 }
 
-// witnessesOf returns the other sites that have files of a shard's group: first its homes, and then those that are to be.
+// witnessesOf returns the other sites that have files of a shard's group: the homes, then the future homes, and then the strays.
 func (rep *Repairer) witnessesOf(ctx context.Context, sh upkeep.Shard, place placement.Place) []replica.Site {
 	holders, _ := upkeep.AskAll[[]int](ctx, rep.env, holdersPath, sh.Group)
 	var homes, coming, strays []replica.Site
@@ -76,7 +76,7 @@ func (rep *Repairer) witnessesOf(ctx context.Context, sh upkeep.Shard, place pla
 	return slices.Concat(homes, coming, strays)
 }
 
-// surplus returns those of some files for which a home and a witness on another node vouch. One that does not answer vouches for none.
+// surplus returns those of some files that a home and a witness on another node both say they have. With reread, they must have read them back.
 func (rep *Repairer) surplus(ctx context.Context, g placement.Group, homes placement.Slots, witnesses []replica.Site, files []upkeep.File, reread bool) (extra []upkeep.File) {
 	nodes := make([][]int, len(files)) // that have vouched
 	for _, site := range witnesses {

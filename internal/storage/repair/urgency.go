@@ -11,21 +11,21 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
-// keepsWorkingRoom reports whether a group's rebuild must leave the room that jobs and ingests need.
-// That of a last copy does only while its rack is expected back: a whole rack may not fit, and full disks would refuse new recordings.
+// keepsWorkingRoom reports whether a group's rebuild must leave free the room that jobs and ingests need.
+// A group with one copy left does so only while its rack is expected back: a whole rack may not fit, and full disks would refuse new recordings.
 func (rep *Repairer) keepsWorkingRoom(ctx context.Context, h placement.Housed) bool {
 	view := rep.versions.View(rep.files.Roster())
 	return h.Place.InRackOutage(view) || h.Place.InOutage(view) && h.MayLoseAnother(view) && rep.showsMargin(ctx, h, view)
 }
 
-// showsMargin reports whether the further homes that a group's margin counts on have all its files.
+// showsMargin reports whether a group could lose another node. If that depends on its further homes, it asks them whether they have all its files.
 func (rep *Repairer) showsMargin(ctx context.Context, h placement.Housed, view placement.View) bool {
 	left := slices.DeleteFunc(h.Place.Homes.Sites(), view.Out)
 	return h.Group.Margin(h.Place.Homes, view.Out) >= replica.LeastMargin || len(left) > 0 && rep.FurtherHaveAll(ctx, h.Group, left[0], h.Place.Further)
 }
 
-// finishMoveQuickly is finishMove, but sends a rebuild to a sound site instead of one that is not, if any has room.
-// It then returns ErrRaced, as it does if a site is found unsound while it is being filled.
+// finishMoveQuickly calls finishMove, but first redirects a rebuild from a slow or flapping site to a sound one, if any has room.
+// It then returns ErrRaced. It also does so if a site becomes unsound while it is being filled.
 func (rep *Repairer) finishMoveQuickly(ctx context.Context, sh upkeep.Shard, place placement.Place) (held placement.Cause, _ error) {
 	s := rep.versions
 	changed, roster := s.Members.Changed(), rep.files.Roster()

@@ -11,7 +11,7 @@ import (
 // A version that takes up the files of a base gives up its own for those rows. They may be the last good ones,
 // so the base's are surveyed first, and again just before the commit.
 
-// unshownIn returns the owners of the holdings in a base's chain that a version does not have already, and that this mover has yet to show.
+// unshownIn returns the owners of the holdings in a base's chain whose files must be checked: those that the version does not use already, and that this mover has not checked.
 func (m *rowMover) unshownIn(ctx context.Context, base version.HoldingID, v *version.Version) (upkeep.Owners, error) {
 	unshown := upkeep.Owners{}
 	own := &version.Holding{Ref: v.Ref(), Parent: v.Holding}
@@ -28,7 +28,7 @@ func (m *rowMover) unshownIn(ctx context.Context, base version.HoldingID, v *ver
 	return unshown, nil
 }
 
-// showBase returns nil if the files of some owners in a base are whole. It reads none that this mover has written.
+// showBase returns nil if the files that some owners wrote for a base are all there. It reads back none that this mover has written.
 func (m *rowMover) showBase(ctx context.Context, base *version.Record, some upkeep.Owners, depth replica.Depth) error {
 	if len(some) == 0 {
 		return nil
@@ -44,8 +44,8 @@ func (m *rowMover) showBase(ctx context.Context, base *version.Record, some upke
 	return m.env.RacedOr(ctx, v, m.showWhole(replica.InBackground(ctx), v, v.Code(), files, depth, m.former.excuse))
 }
 
-// extend has w begin with the files of a base, in place of those that old has for its rows.
-// It returns the look at them that is to come just before the commit.
+// extend has w begin with the files of a base, in place of those that old has for the same rows.
+// It returns a last check of those files, to be made just before the commit.
 func (m *rowMover) extend(ctx context.Context, w *version.Mover, old *version.Version, base *version.Record) (lastLook func() error, _ error) {
 	lastLook = func() error { return nil }
 	if base == nil {

@@ -21,8 +21,8 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
-// wasCopiedAs reports whether a version was made as a copy of the source, and has all that the source has now.
-// An open ingest has no checksum. It may have gained batches, or be another try with the same counts.
+// wasCopiedAs reports whether a version was made as a copy of a source, and has all that the source has now.
+// An open ingest has no checksum. It may have gained batches since, or be another try with the same counts.
 func (rw *Rewriter) wasCopiedAs(ctx context.Context, src *found.Source, v *version.Version) (bool, error) {
 	if v.CopyOf != src.Ref() || !v.Created.Equal(src.Created) {
 		return false, nil
@@ -124,7 +124,7 @@ func (rw *Rewriter) copyAs(ctx context.Context, caller api.Caller, src *found.So
 	return made, err
 }
 
-// tryCopy is one try of copyAs, under some conditions. reply, unless it is nil, gives the request's outcome.
+// tryCopy is one try of copyAs, which commits only if conds hold. reply, unless it is nil, gives the outcome that a repeat of the request is told.
 func (rw *Rewriter) tryCopy(ctx context.Context, caller api.Caller, src *found.Source, name, from string, conds []catalog.Cond, reply func(api.Signal) any) (api.Signal, error) {
 	s := rw.versions
 	h, err := s.Head(ctx, name)
@@ -169,7 +169,8 @@ func (rw *Rewriter) tryCopy(ctx context.Context, caller api.Caller, src *found.S
 // errNoStripes says that a copy's rows must be written afresh.
 var errNoStripes = errors.New("they are not all in sound stripes")
 
-// shareStripes publishes links to the stripes of a source in lost+found, once it has read them back. So a sealed recording comes back as safe as it was, even on full disks.
+// shareStripes publishes hard links to the stripes of a source in lost+found, once it has read them back.
+// So a sealed recording comes back as safe as it was, even on full disks.
 func (rw *Rewriter) shareStripes(ctx context.Context, src *found.Source, publish func(*version.Mover) error) (err error) {
 	if !src.IsFound || src.Open {
 		return errNoStripes

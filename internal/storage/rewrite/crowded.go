@@ -41,8 +41,8 @@ func (rw *Rewriter) crowdingHere(context.Context, struct{}) (c crowding, _ error
 	return c, nil
 }
 
-// needsRoomOfSpares reports whether there are spares, and a disk is full or a quarter of them are tight.
-// Only a disk's own node withdraws its notices, so they may be stale. They only say which nodes to ask.
+// needsRoomOfSpares reports whether spares should be freed early, because a disk is full or a quarter of the disks are tight.
+// Only a disk's own node withdraws its notice of that, so the notices may be stale. They only say which nodes to ask.
 func (rw *Rewriter) needsRoomOfSpares(ctx context.Context) bool {
 	r := rw.files.Roster()
 	var noticed, found crowding

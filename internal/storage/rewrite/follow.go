@@ -19,7 +19,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
-// follow has the versions that were appended to some that have moved share their new files, or the old ones would be kept as well.
+// follow has later appends share the new files of some versions that have moved. Otherwise they would keep the old files too.
 // It goes by what the catalog holds, so it also finishes an earlier move that was interrupted.
 func (m *chainMove) follow(ctx context.Context, chain []*version.Version) error {
 	last := chain[0].Ref()
@@ -39,8 +39,8 @@ func (m *chainMove) follow(ctx context.Context, chain []*version.Version) error 
 	return m.markLate(ctx, last)
 }
 
-// markLate ends a pass that has rebased the versions up to last. An append that began after those were listed may
-// have taken the old files. It is left to the janitor, since a pass that went on to it might never catch up.
+// markLate ends a pass that has rebased the versions up to last. An append that began after those were listed may have taken the old files.
+// It marks such appends for the janitor, since a pass that went on to them might never catch up.
 func (rw *Rewriter) markLate(ctx context.Context, last signal.Ref) error {
 	for ref, err := range rw.versions.After(ctx, last) {
 		if err != nil {
@@ -85,7 +85,7 @@ func (m *chainMove) rebaseOrMark(ctx context.Context, ref signal.Ref) error {
 	return err
 }
 
-// catchUp rebases an append that was marked so, and then those that have been made since.
+// catchUp rebases an append that markBehind has marked, and then the appends that have been made since.
 func (rw *Rewriter) catchUp(ctx context.Context, ref signal.Ref) error {
 	if err := rw.unlessMoving(ctx, ref.Name); err != nil {
 		return err
@@ -137,7 +137,7 @@ func (rw *Rewriter) markIfStripesMustGo(ctx context.Context, ref signal.Ref) err
 	return rw.versions.Commit(ctx, nil, rw.versions.MarkUnsealed(&v.Record))
 }
 
-// movedBase returns a version and the one whose files it should take up. The base is nil if there is none, or with an error.
+// movedBase loads a version, and returns it with the earlier version whose files it should take up. base is nil if there is none, or after an error.
 func (rw *Rewriter) movedBase(ctx context.Context, ref signal.Ref) (old, base *version.Version, err error) {
 	old, err = rw.versions.Load(ctx, ref)
 	if errors.Is(err, errs.NotFound) || err == nil && old.Dropped && !old.InTrash {
@@ -160,8 +160,8 @@ func (rw *Rewriter) movedBase(ctx context.Context, ref signal.Ref) (old, base *v
 	return old, base, err
 }
 
-// formerBase returns the kept version that an append with files of its own continues, if the two are placed alike. No holding
-// links them, so their rows' checksums must show it. Readers count on moves never merging pieces, so the base must have as many.
+// formerBase is for an append that has files of its own for all its rows. It returns the kept version that the append continues, if the two are placed alike.
+// No holding links them, so the checksums of their rows must show it. Readers count on moves never merging pieces, so the base must have as many.
 // all lists the append's rows, and may go on beyond them.
 func (rw *Rewriter) formerBase(ctx context.Context, v *version.Version, all *manifest.Page, open manifest.Opener) (*version.Version, error) {
 	if v.Ingest == nil || v.Ingest.Base == 0 {
@@ -191,14 +191,14 @@ func (rw *Rewriter) formerBase(ctx context.Context, v *version.Version, all *man
 	return nil, nil //nolint:nilnil // it continues none
 }
 
-// ancestor is a version whose rows begin another's, with the holding through which that one has them.
-// If the version has moved since, that is no longer its own.
+// ancestor is a version whose rows begin another's, with the holding through which the other has them.
+// If the ancestor has moved since, that holding is not its own.
 type ancestor struct {
 	*version.Version
 	shared *version.Holding
 }
 
-// ancestors yields those of a version that are still kept, the newest first.
+// ancestors yields the ancestors of a version that are still kept, the newest first.
 func (rw *Rewriter) ancestors(ctx context.Context, v *version.Version) iter.Seq2[ancestor, error] {
 	return func(yield func(ancestor, error) bool) {
 		if v.Ingest == nil {

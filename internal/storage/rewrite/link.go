@@ -33,7 +33,7 @@ func (m *rowMover) link(ctx context.Context, w *version.Mover, pieces iter.Seq2[
 	return m.linkRun(ctx, w, run, partial)
 }
 
-// linkRun is link for pieces in hand. It codes afresh any whose stripes are not all there, as at the end of an ingest that was open at the backup.
+// linkRun links the stripes of some pieces. It encodes afresh any piece whose stripe is incomplete, as at the end of an ingest that was open at the backup.
 func (m *rowMover) linkRun(ctx context.Context, w *version.Mover, run []replica.Piece, partial replica.PartialStripes) error {
 	var whole []*replica.Stripe
 	for _, p := range run {

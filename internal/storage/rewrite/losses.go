@@ -28,7 +28,7 @@ const (
 	rowsLeft             // it can be read, or may be at any moment
 )
 
-// leftOf asks every place that a piece names.
+// leftOf says what is left of a piece, after asking every place that the piece names.
 func (rw *Rewriter) leftOf(ctx context.Context, p replica.Piece) remains {
 	found, err := rw.files.Survey(ctx, []replica.Piece{p}, replica.ByName, replica.EveryNode)
 	if err != nil || !replica.AllGone(found[0]) {
@@ -43,7 +43,7 @@ func (rw *Rewriter) leftOf(ctx context.Context, p replica.Piece) remains {
 	return nothingLeft
 }
 
-// formerFiles is those that a version has before a change.
+// formerFiles is the files that a version has before a move. It decides which pieces the move may list as lost.
 type formerFiles struct {
 	*Rewriter
 	of *version.Version
@@ -56,7 +56,7 @@ type formerFiles struct {
 	lost map[segment.Name]replica.Piece
 }
 
-// formerFilesOf returns nil unless a version's stripes must go, since no other move is worth listing a loss for.
+// formerFilesOf returns nil unless a version's stripes must be replaced, since no other move is worth listing a piece as lost.
 func (m *rowMover) formerFilesOf(ctx context.Context, w *version.Mover, old *version.Version, base *version.Record) (files *formerFiles, _ error) {
 	if !m.unasked {
 		return files, nil
@@ -91,7 +91,7 @@ func (m *rowMover) formerFilesOf(ctx context.Context, w *version.Mover, old *ver
 	return files, nil
 }
 
-// lack reports whether the change may go without a piece's rows. It is false after any failure, and if f is nil.
+// lack reports whether the move may list a piece as lost. It is false after any failure, and if f is nil.
 func (f *formerFiles) lack(ctx context.Context, p replica.Piece) bool {
 	if f == nil {
 		return false
@@ -134,13 +134,13 @@ func (f *formerFiles) lack(ctx context.Context, p replica.Piece) bool {
 	return isRows
 }
 
-// mustStay reports whether the new holding is to keep the files, since it goes without some of their rows.
+// mustStay reports whether the new holding must keep the former files, because it lists some of their rows as lost.
 func (f *formerFiles) mustStay() bool {
 	//guard:loss-keeps-former f.mayStay
 	return f != nil && f.mayStay && len(f.lost) > 0
 }
 
-// stillLack returns ErrRaced if any of the lost pieces may have come back.
+// stillLack returns ErrRaced if any piece that is listed as lost may have come back. Otherwise it marks the version as degraded, if there are any.
 func (f *formerFiles) stillLack(ctx context.Context) error {
 	if f == nil || len(f.lost) == 0 {
 		return nil
@@ -153,7 +153,7 @@ func (f *formerFiles) stillLack(ctx context.Context) error {
 	return f.versions.Commit(ctx, nil, version.MarkDegraded(f.of.Ref())) // no node will miss a file that it never had
 }
 
-// excuse is one for showWhole.
+// excuse tells showWhole to pass over a piece that may be listed as lost.
 func (f *formerFiles) excuse(ctx context.Context, p replica.Piece, found []replica.Condition) bool {
 	return (p.IsUnwritten() || p.Stripe == nil && replica.AllGone(found)) && f.lack(ctx, p)
 }
@@ -174,8 +174,8 @@ func (rw *Rewriter) resealAround(ctx context.Context, v *version.Version, lost r
 	return rw.versions.AskReseal(ctx, v.Name, version.HoldingID{Owner: lost.Copies[0].File.Owner})
 }
 
-// freeCrampedSpare gives up the stripes of a spare that hold up a drain, if the version's own lack only rows that the spare lacks too.
-// Any other spare of such a version stays, for the sake of an old disk that may be put back.
+// freeCrampedSpare frees a spare whose stripes hold up a drain, if the version itself lacks only rows that the spare lacks too.
+// Any other spare of a version with lost rows stays, in case an old disk is put back.
 func (rw *Rewriter) freeCrampedSpare(ctx context.Context, v *version.Version) error {
 	spare, err := rw.versions.StripesUnder(ctx, v.Spare)
 	if err != nil || !spare.Cramped(rw.versions.RoomForStripes()) {

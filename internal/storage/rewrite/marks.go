@@ -14,14 +14,14 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
-// janitor has the duties that no node can do for its own files.
+// janitor works through the versions that are marked in the catalog as needing something.
 type janitor struct {
 	*Rewriter
 	// tried holds the last failure of the work for each mark.
 	tried sync.Map
 }
 
-// failedTry is a try at the work for a mark.
+// failedTry is a failed try at the work for a mark.
 type failedTry struct {
 	at  time.Time
 	rev int64 // of the mark
@@ -36,7 +36,7 @@ func (f failedTry) holdsOff(mark catalog.Entry, pace time.Duration) bool {
 	return time.Since(f.at) < upkeep.RetryPaces*pace
 }
 
-// mendDegraded tries each degraded version.
+// mendDegraded tries to mend each version that is marked as degraded.
 func (j *janitor) mendDegraded(ctx context.Context) error {
 	return j.eachMarked(ctx, version.DegradedPrefix, "", "a version lacks copies and can't be mended yet", j.Mend)
 }
@@ -46,7 +46,8 @@ func (j *janitor) followAppends(ctx context.Context) error {
 	return j.eachMarked(ctx, version.BehindPrefix, "", "an append can't yet share the files of a version that has moved", j.catchUp)
 }
 
-// eachMarked works on the versions that have a key under a prefix and before any end, unless that has just failed, and deletes the keys of those that are done.
+// eachMarked works on each version that has a mark under a prefix, and before end if that is set. It deletes the marks of those that are done,
+// and skips those that have just failed.
 func (j *janitor) eachMarked(ctx context.Context, prefix, end, warning string, work func(context.Context, signal.Ref) error) error {
 	return j.versions.EachKey(ctx, prefix, end, func(ctx context.Context, e catalog.Entry) error {
 		last, failedBefore := j.tried.Load(e.Key)

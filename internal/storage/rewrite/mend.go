@@ -17,8 +17,8 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
-// Mend restores a version's missing copies on their homes. It returns an error if any file is still short of one.
-// The groups of an unfit home are not its business, unless neither home can list them: their other homes move them.
+// Mend restores a version's missing copies on their homes. It returns an error if any file still lacks one.
+// It leaves the groups of an unfit home to package repair, unless no home is left that could list their files.
 func (rw *Rewriter) Mend(ctx context.Context, ref signal.Ref) error {
 	v, err := rw.versions.LoadKept(ctx, ref)
 	if errors.Is(err, errs.NotFound) {
@@ -77,7 +77,7 @@ func (rw *Rewriter) Mend(ctx context.Context, ref signal.Ref) error {
 
 var errUnresealed = errs.Unavailable.Errorf("some of its stripes have yet to be sealed afresh")
 
-// mendAll is Mend for some of a version's files.
+// mendAll does the work of Mend for some of a version's files.
 func (rw *Rewriter) mendAll(ctx context.Context, v *version.Version, files iter.Seq2[replica.Piece, error]) error {
 	var short error
 	var lost *replica.Piece // for good, from a stripe
@@ -134,7 +134,7 @@ func (rw *Rewriter) mendAll(ctx context.Context, v *version.Version, files iter.
 	return cmp.Or(err, short)
 }
 
-// rescue gives new homes to a group whose homes are both unfit, if a failed or draining disk, or a link in lost+found, can still be read. It then returns ErrRaced.
+// rescue gives new homes to a group whose homes are all unfit, if a piece can still be read from a failed or draining disk, or from lost+found. It then returns ErrRaced.
 func (rw *Rewriter) rescue(ctx context.Context, v *version.Version, p replica.Piece, found []replica.Condition, links []replica.Copy) error {
 	roster, groups, group := rw.files.Roster(), v.Groups, v.Groups.Find(p)
 	if !replica.AllGone(found) || group.Group.Margin(group.Place.Homes, rw.versions.View(roster).Unfit) >= 0 {

@@ -77,7 +77,7 @@ func (rw *Rewriter) move(ctx context.Context, class segment.Class, ref signal.Re
 	return moved.Load(), err
 }
 
-// layout says where the parts of a version's ordinal-th piece are to go.
+// layout says where the parts of a piece are to go, given its position among the version's pieces.
 type layout func(p replica.Piece, ordinal int) []placement.Placed
 
 // toHomes sends each piece whole to homes of its own.
@@ -112,7 +112,7 @@ func (rw *Rewriter) homesOf(ctx context.Context, class segment.Class, v *version
 	return homes, nil
 }
 
-// chainOf returns the versions that move with one, the oldest first, and then that one.
+// chainOf returns the versions that must move with last, the oldest first, and then last itself.
 func (rw *Rewriter) chainOf(ctx context.Context, last *version.Version) ([]*version.Version, error) {
 	chain := []*version.Version{last}
 	for base, err := range rw.ancestors(ctx, last) {
@@ -153,7 +153,7 @@ func (m *rowMover) redistribute(ctx context.Context, last *version.Version, to a
 	})
 }
 
-// rewriting runs a mover that reads the files of old. If it fails as those have been moved, it returns ErrRaced.
+// rewriting runs a mover that reads the files of old. If it fails because those have been moved meanwhile, it returns ErrRaced.
 func (rw *Rewriter) rewriting(ctx context.Context, old *version.Version, work func(*version.Mover) error) error {
 	return rw.env.RacedOr(ctx, old, rw.versions.AsMover(ctx, work))
 }

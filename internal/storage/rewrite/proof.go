@@ -39,7 +39,7 @@ func filesAmong(tree *manifest.Page, open manifest.Opener, enter, take func(repl
 	}
 }
 
-// prove proves each holding with stripes in a version's chain, and then the version if it is sealed.
+// prove reads back the stripes of each holding in a version's chain, and records them as proven. It then does the same for the version, if that is sealed.
 func (rw *Rewriter) prove(ctx context.Context, ref signal.Ref) error {
 	v, has, err := rw.env.LoadStripes(ctx, ref)
 	if err != nil || has.Unproven == nil && !v.IsUnproven() {
@@ -63,8 +63,8 @@ func (rw *Rewriter) prove(ctx context.Context, ref signal.Ref) error {
 	return err
 }
 
-// proveHoldings goes by the version's own manifest, since nothing mends the top page of one that has been purged.
-// If it finds a holding to be Partial, it records that and returns ErrRaced.
+// proveHoldings reads back the unproven stripes that a version uses. It goes by the version's own manifest, since nothing mends the top page of
+// an earlier one that has been purged. If it finds a holding to be Partial, it records that and returns ErrRaced.
 func (rw *Rewriter) proveHoldings(ctx context.Context, v *version.Version, has version.Stripes) error {
 	if has.Partial {
 		return errs.Unavailable.Errorf("some stripes of %s have yet to be sealed afresh, so %w", v.Ref(), errUnproven)
@@ -124,8 +124,8 @@ func (rw *Rewriter) proveHoldings(ctx context.Context, v *version.Version, has v
 	return nil
 }
 
-// freeSpare gives up the old copies of a version that is proven, unless any of its stripes is short of a file just now.
-// An append's spare may be all that keeps the copies of the earlier rows, so their stripes count too, unless they are among those just shown.
+// freeSpare deletes the old copies of a proven version, unless any of its stripes lacks a file just now. An append's spare may be all
+// that keeps the copies of the earlier rows, so their stripes are checked too, unless their owners are in shown.
 func (rw *Rewriter) freeSpare(ctx context.Context, ref signal.Ref, shown upkeep.Owners) error {
 	v, err := rw.versions.Load(ctx, ref)
 	if err != nil || !v.HasSpare() {
@@ -155,7 +155,7 @@ func (rw *Rewriter) cutSpares(ctx context.Context, ref signal.Ref) error {
 	}
 }
 
-// showChain is showWhole for all the files of a version, but those of some owners. It adds the others to those.
+// showChain calls showWhole for all the files of a version whose owners are not in shown, and then adds those owners to it.
 func (rw *Rewriter) showChain(ctx context.Context, v *version.Version, shown upkeep.Owners) error {
 	met := upkeep.Owners{}
 	unshown := func(p replica.Piece) bool {
@@ -171,10 +171,11 @@ func (rw *Rewriter) showChain(ctx context.Context, v *version.Version, shown upk
 	return nil
 }
 
-// showWhole returns nil if each of some files of a version is as safe as it was made to be: a stripe has every member, and anything else
-// has copies enough to survive what a code does. Otherwise it has what is missing made. It passes over a lost piece if excused, which may be nil, says so.
+// showWhole returns nil if each of some files of a version is as safe as it was made to be: a stripe has every member, and any other file has
+// enough copies to survive as many losses as the code does. Otherwise it asks for what is missing to be made.
+// It passes over a lost piece if excused, which may be nil, says so.
 //
-// Invariant: no older copy of a row is given up for files that were committed earlier, until this has shown them.
+// Invariant: no older copy of a row is given up in favour of files that were committed earlier, until this has checked them.
 func (rw *Rewriter) showWhole(ctx context.Context, v *version.Version, code placement.Code, files iter.Seq2[replica.Piece, error], depth replica.Depth,
 	excused func(context.Context, replica.Piece, []replica.Condition) bool,
 ) (short error) {

@@ -60,8 +60,8 @@ type rowMover struct {
 	ordinal int          // of the next piece
 }
 
-// rewrite gives new files to some versions that continue each other and any base. Each has its own transaction, and shares the files of the one before.
-// The later appends then follow. prepare is given each one's next record, and readies the mover for it.
+// rewrite gives new files to a chain of versions, each of which continues the one before, and the first any base. Each has its own transaction,
+// and shares the files of the one before. The later appends then follow. prepare is given each version's next record, and readies the mover for it.
 func (m *rowMover) rewrite(ctx context.Context, chain []*version.Version, base *version.Record, prepare func(next *version.Record)) error {
 	work := func() error {
 		for _, old := range chain {
@@ -90,9 +90,9 @@ func (m *rowMover) replace(ctx context.Context, old *version.Version, next, base
 	return m.rewriting(ctx, old, func(w *version.Mover) error { return m.publish(ctx, w, old, next, base) })
 }
 
-// publish is the work of replace.
+// publish writes the new files of replace, and commits them.
 //
-// Invariant: no row loses parity, unless it is placed by hand or the nodes in use have no room for its code.
+// Invariant: no row loses parity, unless it is placed by hand or the nodes in use are too few for its code.
 func (m *rowMover) publish(ctx context.Context, w *version.Mover, old *version.Version, next, base *version.Record) (err error) {
 	w.ByHand, w.TakesUp = placement.ByHand(&next.Signal), m.found != nil
 	w.LeavesSpare = m.leavesSpare || w.TakesUp
@@ -153,8 +153,8 @@ func (m *rowMover) eventOf(ctx context.Context, w *version.Mover, next *version.
 	return event.OfSignal(ctx, "seal", next.Ref(), fmt.Sprintf("%s, %d bytes written", m.code, w.Copied))
 }
 
-// showOwn looks at the files that w has made, just before their commit. Unless they are to have a spare, the old ones then go at once.
-// So it returns ErrRaced if any has been lost or found rotten meanwhile, and it reads such stripes back first.
+// showOwn checks the files that w has made, just before their commit. Unless the old files are to stay as a spare, they go at once.
+// So it returns ErrRaced if any new one has been lost or found rotten meanwhile, and it reads new stripes back first.
 func (m *rowMover) showOwn(ctx context.Context, w *version.Mover, all *manifest.Page, forOpen bool) error {
 	if m.links { // lost+found keeps a list of these stripes too, and the rows can't be read until this commit
 		_ = m.spreadPages(ctx, w, all)
@@ -181,7 +181,7 @@ func (m *rowMover) showOwn(ctx context.Context, w *version.Mover, all *manifest.
 	})
 }
 
-// move has w adopt a version's pieces from some sample on, until it has some totals. It must have been given those before.
+// move gives w a version's pieces from some sample on, so that it ends with some totals. w must already have the pieces before that sample.
 func (m *rowMover) move(ctx context.Context, w *version.Mover, old *version.Version, from int64, all manifest.Totals) (err error) {
 	wanted := func(t manifest.Totals) bool { return (from == 0 || t.To > from) && t.From < all.To }
 	pieces, look := old.All().Search(m.env.Opener(ctx, m.class, w.Groups), wanted), upkeep.Surveyor(m.versions.SurveyCopies)
@@ -271,8 +271,8 @@ func (m *rowMover) addLost(ctx context.Context, w *version.Mover, p replica.Piec
 	return w.Add(lost)
 }
 
-// keep keeps the sound copies that are already where the target wants them. A
-// scattered mirror may stay wherever it is apart from the first copy, if it was scattered before.
+// keep has a target keep the sound copies that are already where it wants them.
+// A second copy may stay on any site that is apart from the first, if second copies were scattered before and still are.
 func keep(roster *replica.Roster, t *replica.Target, held []replica.Copy, found []replica.Condition, sameMirrors bool) {
 	for role, c := range held {
 		switch {

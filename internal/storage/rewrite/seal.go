@@ -41,7 +41,7 @@ func (rw *Rewriter) Seal(ctx context.Context, caller api.Caller, r api.SealReque
 	return api.Sealed{SignalInfo: info, WrittenBytes: written.Load()}, err
 }
 
-// sealNow is Seal for a version, or for each member of a join.
+// sealNow seals and proves a version, or each member of a join.
 func (rw *Rewriter) sealNow(ctx context.Context, caller api.Caller, v *version.Version, freeSpare bool, written *atomic.Int64) error {
 	for _, m := range v.Members {
 		member, err := rw.versions.Load(ctx, m.Ref)
@@ -136,9 +136,9 @@ func (rw *Rewriter) recode(ctx context.Context, ref signal.Ref, written *atomic.
 	})
 }
 
-// toRecode returns the versions that must move for one to have its code, the oldest first, and any base that they continue.
-// codes has that code, by the version's number, and is given the others'. Stripes continue only stripes of their own code.
-// Copies continue anything, so there a version moves only if its own stripes must go, and then gets the best code that it can have.
+// toRecode returns the versions that must move for v to have its code, the oldest first, and any base that they continue.
+// codes has v's code under its number, and is given the others'. Stripes may continue only stripes of the same code.
+// Copies may continue anything, so an earlier version then moves only if its own stripes must go, and gets the best code that it can have.
 //
 // Each holding is sealed alone, so that no stripe spans two, and an append does not encode the earlier rows again.
 func (rw *Rewriter) toRecode(ctx context.Context, v *version.Version, codes map[int64]placement.Code) (chain []*version.Version, base *version.Record, _ error) {

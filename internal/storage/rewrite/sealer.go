@@ -23,7 +23,7 @@ const (
 	sealWidth = 2
 )
 
-// sealedFor is the circumstances of the last walk.
+// sealedFor is the room for stripes, and the day, of the sealer's last walk of all versions.
 type sealedFor struct {
 	placement.Room
 	// Day has the walk repeated, for a recording that closed on a node which had yet to hear that the cluster had grown.
@@ -47,7 +47,7 @@ func (s *sealer) step(ctx context.Context) error {
 	return s.eachMarked(ctx, version.UnsealedPrefix, "", "a recording can't be sealed yet", s.seal)
 }
 
-// markAll walks the versions when the room for stripes has changed. That also finds those of earlier releases.
+// markAll marks every version that needs sealing or resealing, whenever the room for stripes has changed. That also finds recordings of earlier releases.
 func (s *sealer) markAll(ctx context.Context) error {
 	now := sealedFor{s.versions.RoomForStripes(), s.versions.Clock.Now().YearDay()}
 	var was sealedFor
@@ -171,7 +171,7 @@ func (s *sealer) choose(v *version.Version, has version.Stripes) (placement.Code
 	return code, nil
 }
 
-// freeSpares frees those whose time is up, or all that are proven if the disks are short of room.
+// freeSpares frees the spares whose time is up, or those of all proven versions if the disks are short of room.
 func (s *sealer) freeSpares(ctx context.Context) error {
 	end := version.SparesDueBy(s.versions.Clock.Now())
 	if s.needsRoomOfSpares(ctx) {

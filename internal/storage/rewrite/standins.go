@@ -17,7 +17,7 @@ import (
 // A name may keep the same rows in several sets of files: those of a spare, and of an append that has yet to follow a move.
 // A piece is not lost while one of those stand-ins is left.
 
-// standIns looks for those of a version's pieces.
+// standIns looks for other files with the same rows as a version's lost pieces.
 type standIns struct {
 	*Rewriter
 	of    *version.Version
@@ -143,7 +143,7 @@ func (s *standIns) restoreFromFound(ctx context.Context, listed replica.Piece) b
 	})
 }
 
-// servingHomes returns a piece's copies on those. If there are none, it first gives its group new homes.
+// servingHomes returns a piece's copies on those of its homes that can be written. If there are none, it first gives the group new homes.
 func (s *standIns) servingHomes(ctx context.Context, listed replica.Piece) (homes []replica.Copy) {
 	_ = version.UntilSettled(ctx, func() error { // a failure leaves none
 		groups, err := s.versions.Groups(ctx)

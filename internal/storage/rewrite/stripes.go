@@ -26,9 +26,9 @@ const (
 	lapTries = 5
 )
 
-// encode has w list the pieces that it lacks of some totals, in new stripes.
-// A long seal meets repairs and rebalances, and a group that has moved takes no
-// new stripe. So it then goes through its own list, and writes afresh only the stripes that could not be committed.
+// encode puts some pieces into new stripes, and has w list them, so that it ends with some totals.
+// A long seal meets repairs and rebalances, and a group that has moved takes no new stripe.
+// So if any has moved, it goes through its own list again, and writes afresh only the stripes that could not be committed.
 func (m *rowMover) encode(ctx context.Context, w *version.Mover, pieces iter.Seq2[replica.Piece, error], all manifest.Totals, look upkeep.Surveyor) error {
 	roster, parity := m.files.Roster(), (all.Bytes-w.Totals().Bytes)/int64(w.Code.K)*int64(w.Code.M)
 	if free, known := roster.Unpromised(); known && parity > free/2 { // a try that ran out would have filled the disks under users' work
@@ -64,7 +64,7 @@ func (m *rowMover) encode(ctx context.Context, w *version.Mover, pieces iter.Seq
 	}
 }
 
-// encodeLap replaces some pieces, so that all are in sound stripes of w.
+// encodeLap replaces each of a batch of pieces with its form in a sound stripe of w.
 func (m *rowMover) encodeLap(ctx context.Context, w *version.Mover, lap []replica.Piece, look upkeep.Surveyor) error {
 	wanted := make([]replica.Site, len(lap))
 	for i, p := range lap {
@@ -149,7 +149,7 @@ func (m *rowMover) encodeRest(ctx context.Context, w *version.Mover, lap []repli
 	return cmp.Or(failures...)
 }
 
-// unwritten returns a lost piece as w is to list it among stripes. It names its old files, which a read tries in case they are back.
+// unwritten returns a lost piece as w is to list it among stripes. The piece names its old files, which a read tries in case they have come back.
 func (m *rowMover) unwritten(w *version.Mover, groups *placement.Groups, p replica.Piece) (replica.Piece, error) {
 	stripes, err := m.deal(w.Code, []placement.Slots{placement.SitesOf(p.Copies[:1])})
 	if err != nil {
@@ -196,7 +196,7 @@ func (m *rowMover) spreadPages(ctx context.Context, w *version.Mover, all *manif
 	return nil
 }
 
-// withSpare has a sealed piece name the copies that it had before.
+// withSpare has a sealed piece name the copies that it had before, which are its part of the spare.
 func withSpare(sealed, was replica.Piece) replica.Piece {
 	if sealed.Spare = was.Spare; was.Stripe == nil {
 		sealed.Spare = version.OnHomes(was)

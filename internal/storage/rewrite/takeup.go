@@ -17,10 +17,11 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
-// A catalog from before a seal or a move lists files that may have been freed since. Joins, amendments and appends depend on that very version,
-// so no copy that is brought back could replace it. It takes up the files in lost+found that have its name and checksum.
+// A catalog that is restored from before a seal or a move lists files that may have been freed since. Joins, amendments and appends depend on that
+// very version, so a copy under another name could not replace it. Instead it takes up, as its own, the files in lost+found with its name and checksum.
 
-// takeUpRows does that for a version that lacks a page or some rows, and then returns ErrRaced. It returns nil if there is nothing to take up.
+// takeUpRows gives a version that lacks a page or some rows the files of a matching manifest in lost+found, and then returns ErrRaced.
+// It returns nil if there is nothing to take up.
 func (rw *Rewriter) takeUpRows(ctx context.Context, v *version.Version) error {
 	if purpose, _ := version.PurposeOf(v.Ref()); purpose != "" || v.Made != nil {
 		return nil
@@ -42,7 +43,7 @@ func (rw *Rewriter) takeUpRows(ctx context.Context, v *version.Version) error {
 	return rw.followSealedBase(ctx, v)
 }
 
-// takeUpFullest is takeUpRows for all that v lists. It also reports whether that lacks anything.
+// takeUpFullest does that for all that v lists, from the manifest that has the most of its rows. It also reports whether v lacks anything.
 func (rw *Rewriter) takeUpFullest(ctx context.Context, v *version.Version) (lacks bool, _ error) {
 	if lost, err := rw.versions.LostPage(ctx, v.All(), v.Groups); err != nil && !errors.Is(err, replica.ErrNoCopy) {
 		return false, err
@@ -76,10 +77,11 @@ func (rw *Rewriter) takeUpFullest(ctx context.Context, v *version.Version) (lack
 	return true, rw.replaceWith(ctx, v, best, lost)
 }
 
-// lackingIn returns the pieces of a version that a source can't give, and their rows. ok says that the version may take it up, and list those as lost.
+// lackingIn returns the pieces of a version that a source can't give, and how many rows they have. ok says that the version may
+// take up the source all the same, and list those pieces as lost.
 //
-// Invariant: it gives up no file from which any of them may yet be read. Lost+found has those that only a lost page listed,
-// and the mover sees to the source's damaged files.
+// Invariant: that gives up no file from which any of them may yet be read. Lost+found has the files that only a lost page listed,
+// and the mover keeps the source's damaged files.
 func (rw *Rewriter) lackingIn(ctx context.Context, src *found.Source, v *version.Version) (lacking map[signal.Box]bool, rows int64, ok bool) {
 	lacking, roster, want := map[signal.Box]bool{}, rw.files.Roster(), v.All().Totals()
 	var sum uint64 // an open ingest may have closed with other batches
@@ -131,8 +133,8 @@ func (rw *Rewriter) baseOf(ctx context.Context, v *version.Version, all *manifes
 	return base, nil
 }
 
-// replaceWith gives a version new files, from a source with its rows. They are links, unless the cluster has no room for the source's code.
-// It lists some pieces as lost.
+// replaceWith gives a version new files from a source with its rows, and lists the pieces in lost as lost.
+// The files are hard links, unless the cluster has too few nodes for the source's code.
 func (rw *Rewriter) replaceWith(ctx context.Context, v *version.Version, src *found.Source, lost map[signal.Box]bool) error {
 	nearest, err := rw.baseOf(ctx, v, src.Page, rw.lostFound.OpenAnywhere(ctx, src.Groups))
 	if err != nil {

@@ -74,8 +74,8 @@ func (w *diskWatch) look() {
 	}
 }
 
-// endAudits ends a node's audit once every live node has compared the groups that the two share. If some node
-// or disk is out, the node gets a stamp instead, which goes once that is true with nobody out.
+// endAudits ends a node's audit once every live node has compared the groups that it has in common with that one.
+// If some node or disk is out, the comparison is incomplete, so the audit gives way to a stamp. That goes after a comparison with nobody out.
 func (chk *Checker) endAudits(ctx context.Context) error {
 	lists, err := chk.versions.Catalog.ListMany(ctx, version.AuditPrefix, upkeep.UncomparedPrefix)
 	if err != nil {

@@ -34,7 +34,7 @@ type censusRecord struct {
 	Rebuilt map[int]loss `json:"rebuilt,omitempty"`
 }
 
-// loss is a node that is lost, or else some of its segments that have failed.
+// loss is a node that is lost, or the segments of a node that have failed.
 type loss struct {
 	Lost   bool  `json:"lost,omitempty"`
 	Failed []int `json:"failed,omitempty"`
@@ -55,9 +55,9 @@ type census struct {
 	ticks   int
 }
 
-// step marks as degraded the versions with a file that has no copy within reach. No node can know of a file that both its
-// homes lack, so this is the one walk of all versions. It is made when two nodes may have lost files together, to settle
-// a stamp, when a rebuild has ended, and once a week.
+// step takes a census if one is due. A census marks as degraded the versions with a file that has no copy within reach.
+// No node can know of a file that both its homes lack, so this is the one walk of all versions.
+// It is due when two nodes may have lost files together, when a node has a stamp to be removed, when a rebuild has ended, and once a week.
 func (c *census) step(ctx context.Context) error {
 	s := c.versions
 	d, err := c.recordedDoubts(ctx, c.files.Roster(), nil)
@@ -128,7 +128,7 @@ func (c *census) step(ctx context.Context) error {
 	return nil
 }
 
-// rebuildHasEnded reports, once for each loss, that no node has a file left whose other home is among what is lost or has failed.
+// rebuildHasEnded reports, once for each loss, that no node has a file left whose other home is lost or has failed.
 func (c *census) rebuildHasEnded(ctx context.Context, d *doubts, bereft map[int]string) bool {
 	troubles := fmt.Sprint(bereft, d.starts)
 	if c.ticks++; len(bereft) == 0 || c.ticks%upkeep.CheckPaces != 0 || troubles == c.rebuilt {
@@ -147,8 +147,8 @@ func (c *census) olderThan(at time.Time, paces int) bool {
 	return c.versions.Clock.Now().Sub(at).Abs() > time.Duration(paces)*c.versions.Pace
 }
 
-// markLosses walks all versions. It also marks those of which a stamped node lacks a file, since its stamp is to go.
-// It deletes from losses the nodes for lack of which an unmarked version is short of a copy.
+// markLosses walks all versions, and marks those with rows out of reach. It also marks those of which a stamped node lacks a file, since that stamp is about to go.
+// It deletes from losses each node without which an unmarked version is short of a copy.
 func (c *census) markLosses(ctx context.Context, losses map[int]loss, stamped []int) error {
 	var mu sync.Mutex
 	var surveys errgroup.Group

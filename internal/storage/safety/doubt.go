@@ -17,11 +17,11 @@ import (
 
 const rollCallPath = "/node/maintain/roll-call"
 
-// doubts is everything that can't be vouched for. Health, Spare, Drained and the census all start from it.
+// doubts lists all that is in doubt: the nodes and disks that can't be shown to have the files that they should. Every answer in this package starts from it.
 //
-// Invariant: a committed file is on every home of its group, unless a home or its owner is listed here, or its version is marked as degraded.
+// Invariant: a committed file is on every home of its group, unless that home or the file's owner is listed here, or its version is marked as degraded.
 // A doubt ends only by evidence: the node answers, its groups are compared, or a census marks what is missing.
-// So the marks must be read after the doubts.
+// So a caller must read the marks after the doubts.
 type doubts struct {
 	roster *replica.Roster
 	// present has the answers to the roll call.
@@ -84,7 +84,7 @@ func (chk *Checker) presenceHere(context.Context, struct{}) (presence, error) {
 	return p, nil
 }
 
-// doubts asks every node, and then the catalog.
+// doubts gathers them: it takes a roll call of the nodes, and then reads the catalog.
 func (chk *Checker) doubts(ctx context.Context) (*doubts, error) {
 	unconverted, err := chk.Unconverted(ctx, 1) // first, so that one which is converted meanwhile is in groups when the nodes are asked
 	if err != nil {
@@ -103,7 +103,7 @@ func (chk *Checker) doubts(ctx context.Context) (*doubts, error) {
 	return d, nil
 }
 
-// recordedDoubts goes by the catalog for the nodes that are not among those present.
+// recordedDoubts combines the answers to a roll call, if any, with what the catalog says.
 func (chk *Checker) recordedDoubts(ctx context.Context, roster *replica.Roster, present map[int]presence) (*doubts, error) {
 	lists, err := chk.versions.Catalog.ListMany(ctx, version.AuditPrefix, askedPrefix, upkeep.EmptyPrefix, upkeep.UncomparedPrefix, censusKey, version.StartPrefix)
 	if err != nil {
@@ -146,7 +146,7 @@ func (chk *Checker) recordedDoubts(ctx context.Context, roster *replica.Roster, 
 	return d, nil
 }
 
-// out returns the nodes that can't say all that they hold.
+// out returns the nodes that are down or have a failed disk, and so can't say all that they hold.
 func (d *doubts) out() []int {
 	out := map[int]bool{}
 	for node, n := range d.roster.Nodes {
@@ -157,18 +157,18 @@ func (d *doubts) out() []int {
 	return upkeep.Union(d.down, slices.Collect(maps.Keys(out)))
 }
 
-// unproven returns the nodes that answer, but may lack files without knowing it.
+// unproven returns the nodes that answer, but may lack files without knowing it, as after a start.
 func (d *doubts) unproven() []int {
 	return upkeep.Without(upkeep.Union(d.auditing, nodesIn(d.empty), nodesIn(d.uncompared)), d.down...)
 }
 
-// exposure asks for the files that have a home in doubt.
+// exposure returns the question that finds the files with a home in doubt.
 func (d *doubts) exposure() exposure {
 	return exposure{Nodes: upkeep.Union(d.down, d.removed, d.unproven()), Segments: d.failed}
 }
 
-// blind reports whether some files may be known to no node that answers: one of their homes is out, and the other is too, or is unproven.
-// Only the manifests then tell of them.
+// blind reports whether some files may be known to no node that answers: one of their homes is out, and the other is out or unproven.
+// Only a walk of the manifests can then find them.
 func (d *doubts) blind() bool {
 	out := slices.DeleteFunc(d.out(), d.isRebuilt)
 	doubted := upkeep.Union(out, d.unproven())
@@ -179,7 +179,7 @@ func (d *doubts) blind() bool {
 	return len(out) > 0 && apart > replica.LeastMargin
 }
 
-// isRebuilt reports whether the last census found that nothing depends on whatever of a node is out, and that has been out ever since.
+// isRebuilt reports whether a node's loss no longer matters: the last census found that nothing depends on it, or on its failed disks, and nothing has changed since.
 func (d *doubts) isRebuilt(node int) bool {
 	was, ok := d.census.Rebuilt[node]
 	if !ok || was.Start != d.starts[node] {
@@ -200,7 +200,7 @@ func nodesIn(entries []catalog.Entry) (nodes []int) {
 	return nodes
 }
 
-// degraded yields the versions that may lack copies whatever their homes' state: those with damage that has only just been found, and those that are marked.
+// degraded yields the versions that may lack copies even if all their homes are sound: those in which a read has just found damage, and those that are marked.
 func (chk *Checker) degraded(ctx context.Context, d *doubts) iter.Seq2[signal.Ref, error] {
 	return func(yield func(signal.Ref, error) bool) {
 		//guard:hurt-unmarked d.damaged => d.damaged[:0]

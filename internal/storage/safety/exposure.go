@@ -17,7 +17,7 @@ import (
 
 const exposedPath = "/node/maintain/exposed"
 
-// exposure asks which of a node's files depend on some nodes or segments: those are their homes, or have yet to hand them over.
+// exposure asks a node which of its files depend on some nodes or segments, because those are homes of the files, or have yet to hand them over.
 type exposure struct {
 	Nodes    []int `json:"nodes"`
 	Segments []int `json:"segments,omitempty"`
@@ -46,7 +46,7 @@ type exposed struct {
 	Partial  bool                `json:"partial,omitempty"`
 }
 
-// covers reports whether the question is about a group's files on a site.
+// covers reports whether the question applies to a group's files on one site.
 func (q exposure) covers(g placement.Group, place placement.Place, here replica.Site) bool {
 	asked := func(site replica.Site) bool {
 		return slices.Contains(q.Nodes, site.Node) || slices.Contains(q.Segments, site.Segment)
@@ -105,7 +105,7 @@ func (chk *Checker) exposedHere(ctx context.Context, q exposure) (reply exposed,
 	return exposed{all[:min(len(all), upkeep.VersionsAtOnce)], len(ids) > upkeep.VersionsAtOnce || looked >= maxFiles}, nil
 }
 
-// exposedAnywhere puts a question to every node, and returns up to VersionsAtOnce holdings. It adds the nodes that don't answer to those that are down.
+// exposedAnywhere puts a question to every node, and returns up to upkeep.VersionsAtOnce holdings. It adds the nodes that don't answer to d.down.
 func (chk *Checker) exposedAnywhere(ctx context.Context, d *doubts, q exposure) (all exposed) {
 	if len(q.Nodes)+len(q.Segments) == 0 {
 		return all

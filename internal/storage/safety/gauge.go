@@ -53,7 +53,7 @@ func (g *Gauge) Survives(ctx context.Context, sig *api.Signal) (int, error) {
 	return min(margin, max(0, live-leastLogs)), err
 }
 
-// Margin is Survives for only the files of a version, and of any members.
+// Margin is like Survives, but leaves out the catalog. For a join, it includes the members.
 func (g *Gauge) Margin(ctx context.Context, sig *api.Signal) (int, error) {
 	least, err := g.ownMargin(ctx, sig)
 	for _, m := range sig.Members {
@@ -69,7 +69,7 @@ func (g *Gauge) Margin(ctx context.Context, sig *api.Signal) (int, error) {
 	return least, err
 }
 
-// ownMargin returns the least of those of a version's own pages and rows.
+// ownMargin returns the least margin of a version's own pages and rows.
 func (g *Gauge) ownMargin(ctx context.Context, sig *api.Signal) (margin int, _ error) {
 	if g.asked++; g.asked > surveyedFirst && !placement.ByHand(sig) && !sig.IsJoin() {
 		switch err := g.readDoubts(ctx); {
@@ -119,7 +119,7 @@ func (g *Gauge) readDoubts(ctx context.Context) error {
 	return nil
 }
 
-// marginOf looks for every file of a version. The rows of one with too many for that go by their groups, unless it is degraded.
+// marginOf looks for every file of a version. If it has too many for that, and is not degraded, its rows are judged by their groups instead.
 func (g *Gauge) marginOf(ctx context.Context, v *version.Version) (int, error) {
 	s, least := g.checker.versions, replica.LeastMargin
 	if placement.ByHand(&v.Signal) && v.All().Totals().Pieces > 0 {

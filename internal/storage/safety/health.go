@@ -28,7 +28,7 @@ const (
 	maxSurveyed = 128 * version.Chunk
 )
 
-// Health says which versions have rows with one copy within reach, or none. With nothing in doubt it reads no version at all.
+// Health says which versions have rows with only one copy within reach, or none. If nothing is in doubt, it reads no version at all.
 func (chk *Checker) Health(ctx context.Context) (health api.StorageHealth, _ error) {
 	d, err := chk.doubts(ctx)
 	if err != nil {
@@ -125,7 +125,7 @@ func (chk *Checker) addExposed(ctx context.Context, d *doubts, refs map[signal.R
 	return found.Partial, nil
 }
 
-// addAll adds every version, for when no node's groups may show those at risk.
+// addAll adds every version. It is for when the versions at risk may be in the groups of no node that answers.
 func (chk *Checker) addAll(ctx context.Context, refs map[signal.Ref]bool) (partial bool, _ error) {
 	walked := 0
 	for ref, err := range chk.versions.AllKept(ctx) {
@@ -165,7 +165,7 @@ func (a assessment) addTo(health *api.StorageHealth) {
 	}
 }
 
-// riskOf surveys about limit files of a version, and returns how many. Its rows are only as safe as its pages.
+// riskOf surveys up to about limit files of a version, and returns how many it did. Rows count as no safer than the pages that list them.
 func (chk *Checker) riskOf(ctx context.Context, ref signal.Ref, limit int, look upkeep.Surveyor) (risk assessment, files int, _ error) {
 	v, err := chk.versions.LoadKept(ctx, ref)
 	if errors.Is(err, errs.NotFound) || errors.Is(err, version.ErrUnconverted) || err == nil && v.Dropped && !v.InTrash {

@@ -13,12 +13,12 @@ import (
 // trialTime is how long a mark lasts while it has yet to be confirmed.
 const trialTime = time.Minute
 
-// BeginMaintenance marks a node as under maintenance, if Spare and check allow that beside the others that are marked.
+// BeginMaintenance marks a node as under maintenance, if CheckSafeToStop and check allow that while the other marked nodes are away too.
 //
-// Rows may be committed to this node and one of those others until the mark is in force and a new epoch has begun, so Spare
-// is then asked again. Until it agrees the mark is only a trial, which lapses by itself if this call is cut off.
+// Until the mark is in force and a new epoch has begun, rows may still be committed to this node and one of those others.
+// So it then checks again. Until that check passes the mark is only a trial, which lapses by itself if this call is cut off.
 //
-// The questions and commits take seconds while a node is out, so the last step is to see that no other has failed meanwhile.
+// The checks and commits take seconds while a node is out, so the last step is to see that no other has failed meanwhile.
 func (chk *Checker) BeginMaintenance(ctx context.Context, id int, until time.Time, check func(others []int) error) error {
 	s := chk.versions
 	var before, marked time.Time
@@ -79,7 +79,7 @@ func (chk *Checker) BeginMaintenance(ctx context.Context, id int, until time.Tim
 	return nil
 }
 
-// EndMaintenance ends a node's, if it has any.
+// EndMaintenance ends a node's maintenance, if it is under any.
 func (chk *Checker) EndMaintenance(ctx context.Context, id int) error {
 	return chk.setMaintenance(ctx, id, time.Time{})
 }

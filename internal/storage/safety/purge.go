@@ -16,7 +16,7 @@ func (chk *Checker) PurgeFound(ctx context.Context) error {
 	return chk.lostFound.DeleteAll(ctx, chk.checkFoundUnneeded)
 }
 
-// checkFoundUnneeded refuses while a version may lack rows. With no node out or in doubt, any such counts as degraded.
+// checkFoundUnneeded refuses while a version may lack rows. Once no node is in doubt, every such version is marked as degraded, so only those are surveyed.
 func (chk *Checker) checkFoundUnneeded(ctx context.Context) error {
 	d, err := chk.doubts(ctx)
 	if err != nil {
@@ -40,7 +40,7 @@ func (chk *Checker) checkFoundUnneeded(ctx context.Context) error {
 	return nil
 }
 
-// whyNeeded is the refusal for a version that lacks rows. It advises a drop only once it has looked for them.
+// whyNeeded returns the refusal of a purge, for a version that lacks rows. It advises a drop only after it has looked for them.
 func (chk *Checker) whyNeeded(ctx context.Context, ref signal.Ref) error {
 	v, err := chk.versions.LoadKept(ctx, ref)
 	if err != nil {

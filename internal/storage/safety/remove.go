@@ -15,7 +15,7 @@ import (
 // Drained reports whether a node that is draining may be removed: nothing has a copy on it, and no file has a home in doubt or awaits mending.
 // A Conflict says what the removal waits for, other than the node's own files.
 func (chk *Checker) Drained(ctx context.Context, node int) (bool, error) {
-	// The first look spares commits in flight a new epoch at every poll.
+	// A new epoch makes every commit in flight check its files again, so none is begun until a first look has passed.
 	if vacant, err := chk.vacant(ctx, node); !vacant {
 		return false, err
 	}
@@ -51,8 +51,8 @@ func (chk *Checker) DrainedSegments(ctx context.Context) (drained []int) {
 	return drained
 }
 
-// isSegmentDrained is false after any failure. Like Drained it begins an epoch and looks again, for the sake of commits in flight.
-// But status asks for as long as the disk stays in, so one epoch serves until the roster changes.
+// isSegmentDrained reports whether nothing needs a segment, and is false after any failure. Like Drained, it begins an epoch and looks again,
+// to catch commits in flight. But status asks for as long as the disk stays in, so one epoch serves until the roster changes.
 func (chk *Checker) isSegmentDrained(ctx context.Context, node, id int) bool {
 	roster := chk.files.Roster()
 	look := func() bool {
@@ -73,8 +73,8 @@ func (chk *Checker) isSegmentDrained(ctx context.Context, node, id int) bool {
 	return look()
 }
 
-// vacant is one look for Drained. A removal can't be undone, so it also waits for the groups in which
-// the node had no part. Their repair may yet need its disks.
+// vacant is one check for Drained. A removal can't be undone, so it also waits for the repair of groups in which
+// the node had no part, since that may yet need the node's disks.
 func (chk *Checker) vacant(ctx context.Context, node int) (bool, error) {
 	d, err := chk.doubts(ctx)
 	if err != nil {
@@ -134,7 +134,7 @@ func (chk *Checker) vacantIn(ctx context.Context, d *doubts, node int, part expo
 	refs, needs := chk.degraded(ctx, d), chk.holdsMissing
 	if slices.Contains(d.out(), node) {
 		needs = chk.uses
-		// Even a node that has been rebuilt may have the last copy, if both of its heirs have come back empty.
+		// Even a node that has been rebuilt may have the last copy, if both of the nodes that took over its files have come back empty.
 		//guard:drain-heirs-unproven len(d.unproven()) > replica.LeastMargin
 		if d.blind() || len(d.unproven()) > replica.LeastMargin {
 			refs = chk.versions.AllKept(ctx)
@@ -166,7 +166,8 @@ func (chk *Checker) holdsMissing(ctx context.Context, v *version.Version, node i
 	})
 }
 
-// findsMissing reports whether a file that one of its homes lacks might be read. narrow is given all the places where it may be, and picks those that count.
+// findsMissing reports whether a version has a file that one of its homes lacks, but that might still be read from somewhere.
+// narrow is given all the places where the file may be, and returns those that count.
 func (chk *Checker) findsMissing(ctx context.Context, v *version.Version, narrow func(replica.Piece) replica.Piece) bool {
 	roster := chk.files.Roster()
 	return chk.env.Survey(ctx, v.Groups, chk.env.FilesInReach(ctx, v), replica.ByName, func(chunk upkeep.Surveyed) error {
@@ -184,7 +185,7 @@ func (chk *Checker) findsMissing(ctx context.Context, v *version.Version, narrow
 	}) != nil
 }
 
-// uses reports whether a version may need a copy on a node that can't say: as a home, or as an earlier one that has what the homes lack.
+// uses reports whether a version may need a copy on a node that does not answer: as a home, or as a former one that has what the homes lack.
 // Nothing says where the files of lost+found were before their adoption, so any node may have the last copy of one.
 func (chk *Checker) uses(ctx context.Context, v *version.Version, node int) bool {
 	purpose, _ := version.PurposeOf(v.Ref())

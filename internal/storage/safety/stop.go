@@ -21,7 +21,7 @@ var ErrCatchingUp = errors.New("which are still catching up after a start: try a
 const BringThemBack = "Start those nodes, or end their maintenance with `chirpdb cluster maintain N --cancel`"
 
 // CheckSafeToStop returns nil if every row that is within reach would stay so without a node, and without some others that are under maintenance.
-// That holds both now and once the moves that are under way have ended.
+// That must hold both now and once the moves that are under way have ended.
 func (chk *Checker) CheckSafeToStop(ctx context.Context, node int, maintained []int) error {
 	d, err := chk.doubts(ctx)
 	if err != nil {
@@ -30,7 +30,7 @@ func (chk *Checker) CheckSafeToStop(ctx context.Context, node int, maintained []
 	return chk.checkDespite(ctx, d, node, maintained)
 }
 
-// stillPresent refuses a node if another that answered a roll call has since stopped, started again or lost a disk. Those under maintenance may have.
+// stillPresent refuses to let a node stop if another has stopped, restarted or lost a disk since the roll call in d. Nodes under maintenance are exempt.
 func (chk *Checker) stillPresent(ctx context.Context, d *doubts, node int, maintained []int) error {
 	counted := upkeep.Without(upkeep.Without(slices.Sorted(maps.Keys(d.present)), node), maintained...)
 	now, _ := upkeep.AskSome[presence](ctx, chk.env, counted, rollCallPath, struct{}{})
@@ -42,7 +42,7 @@ func (chk *Checker) stillPresent(ctx context.Context, d *doubts, node int, maint
 	return nil
 }
 
-// checkDespite is Spare, given the doubts.
+// checkDespite does the work of CheckSafeToStop, given what is in doubt.
 func (chk *Checker) checkDespite(ctx context.Context, d *doubts, node int, maintained []int) error {
 	away := upkeep.Without(upkeep.Union(maintained, d.down), node)
 	if d.unconverted != nil && len(away) > 0 {
@@ -96,7 +96,7 @@ func (chk *Checker) checkDespite(ctx context.Context, d *doubts, node int, maint
 	return chk.checkUngrouped(ctx, d, node, away)
 }
 
-// checkWhileDown refuses a node that can't say what it holds, unless every other can say what it shares with it.
+// checkWhileDown is for a node that is down, and so can't say what it holds. It refuses unless every other node can say which groups the two have in common.
 func (chk *Checker) checkWhileDown(d *doubts, node int) error {
 	for _, other := range upkeep.Without(d.down, node) {
 		if !chk.files.Lost(d.roster, other) {
@@ -109,7 +109,7 @@ func (chk *Checker) checkWhileDown(d *doubts, node int) error {
 	return nil
 }
 
-// anyExposed returns a version with files of which a question is true, or nil if there is none.
+// anyExposed returns some version that has files to which a question applies, or nil if there is none.
 func (chk *Checker) anyExposed(ctx context.Context, d *doubts, q exposure) (*signal.Ref, error) {
 	found := chk.exposedAnywhere(ctx, d, q)
 	holdings, err := chk.versions.Holdings(ctx, found.Holdings)
@@ -124,7 +124,7 @@ func (chk *Checker) anyExposed(ctx context.Context, d *doubts, q exposure) (*sig
 	return nil, err
 }
 
-// checkUngrouped looks at what no node's groups would show: the versions that are known to lack copies.
+// checkUngrouped refuses if a node has the last copy of a file of a degraded version. The nodes' groups would not show that.
 func (chk *Checker) checkUngrouped(ctx context.Context, d *doubts, node int, away []int) error {
 	onlyOnNode := func(p replica.Piece, found map[replica.Copy]replica.Condition) bool {
 		mayHave := func(c replica.Copy) bool { return c.Node == node && found[c] != replica.Gone }
@@ -149,7 +149,7 @@ func (chk *Checker) checkUngrouped(ctx context.Context, d *doubts, node int, awa
 	return nil
 }
 
-// checkDegraded returns ErrEnough if a version has a file that is at stake.
+// checkDegraded returns upkeep.ErrEnough if atStake picks any file of a version.
 func (chk *Checker) checkDegraded(ctx context.Context, ref signal.Ref, atStake func(replica.Piece, map[replica.Copy]replica.Condition) bool) error {
 	v, err := chk.versions.LoadKept(ctx, ref)
 	if err != nil {

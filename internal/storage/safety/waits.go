@@ -72,7 +72,7 @@ func (chk *Checker) WhyUndrained(ctx context.Context, node int) error {
 	return errs.Conflict.Errorf("%s", strings.Join(says, ". "))
 }
 
-// degradedAndCramped returns a version that lacks files, and whose stripes must go. They can't while they have some part of a lost piece.
+// degradedAndCramped returns a version that lacks files, and whose stripes are too wide for the nodes in use. They can't be replaced while they have part of a lost piece.
 func (chk *Checker) degradedAndCramped(ctx context.Context) (_ signal.Ref, found bool) {
 	for ref, err := range chk.versions.RefsUnder(ctx, version.DegradedPrefix) {
 		if err != nil {

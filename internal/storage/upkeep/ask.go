@@ -21,7 +21,7 @@ func AskAll[Reply any](ctx context.Context, k *Env, path string, request any) (r
 	return AskSome[Reply](ctx, k, nodes, path, request)
 }
 
-// AskSome is AskAll for some nodes.
+// AskSome makes a call on each of some nodes. It returns the replies by node, and the nodes that gave none.
 func AskSome[Reply any](ctx context.Context, k *Env, nodes []int, path string, request any) (replies map[int]Reply, silent []int) {
 	const width, timeout = 32, 10 * time.Second
 	roster := k.files.Roster()

@@ -69,19 +69,19 @@ func (env *Env) Site(segment int) replica.Site {
 	return replica.Site{Segment: segment, Node: env.versions.Node}
 }
 
-// Stamp sets a node's key under a prefix to the time.
+// Stamp returns the change that sets a node's key under a prefix to the present time.
 func (env *Env) Stamp(prefix string, node int) catalog.Op {
 	return catalog.PutJSON(prefix+strconv.Itoa(node), env.versions.Clock.Now())
 }
 
-// Tidy does the janitor's round, after any that is under way.
+// Tidy does a round of tidying the catalog, after any that is under way on this node.
 func (env *Env) Tidy(ctx context.Context) error {
 	env.tidying <- struct{}{}
 	defer func() { <-env.tidying }()
 	return env.versions.Tidy(ctx)
 }
 
-// JanitorName is the name that the janitor holds.
+// JanitorName is the name for which nodes compete, in the election of the janitor.
 const JanitorName = "table"
 
 // RestoredEntry returns the entry of catalog.RestoredKey. It is read once, since no node runs through a restore.
@@ -107,7 +107,7 @@ func (env *Env) FollowGroups(ctx context.Context) (_ *placement.Groups, startOf 
 	return groups, func(node int) int64 { return epochs.Get(version.StartKey(node)).Rev }, err
 }
 
-// CheckSteady says why no group should begin to move now, if there is a reason.
+// CheckSteady returns an error if this is a bad time to begin optional moves: a node is under maintenance, or is down but not yet lost.
 func (env *Env) CheckSteady(roster *replica.Roster) error {
 	for node, n := range roster.Nodes {
 		if env.files.Maintained(roster, node) {

@@ -17,10 +17,10 @@ func Without(list []int, unwanted ...int) []int {
 	return slices.DeleteFunc(slices.Clone(list), func(n int) bool { return slices.Contains(unwanted, n) })
 }
 
-// Owners is a set of those of some holdings.
+// Owners is a set of owners, which are the ingests, jobs and moves that wrote files.
 type Owners map[uint64]bool
 
-// Wrote reports whether a file is one of theirs.
+// Wrote reports whether one of the owners wrote a file.
 func (o Owners) Wrote(file replica.Piece) bool { return o[file.Copies[0].File.Owner] }
 
 // Inbox is a set that one goroutine empties from time to time.

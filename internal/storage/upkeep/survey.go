@@ -13,21 +13,21 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
-// Surveyed is some pieces of a version with their copies located, and the condition of each copy.
+// Surveyed is a chunk of a survey: some pieces as their manifest lists them, the same with their copies located, and the condition of each copy.
 type Surveyed struct {
 	Listed, Pieces []replica.Piece
 	Found          [][]replica.Condition
 }
 
-// Surveyor looks for the copies of a manifest's pieces: on their homes, or on the further homes too.
+// Surveyor locates some pieces of a manifest and checks their copies. One may look only on the homes, and another on the further homes too.
 type Surveyor func(context.Context, *placement.Groups, []replica.Piece, replica.Depth) ([]replica.Piece, [][]replica.Condition, error)
 
-// Survey looks for pieces on their homes.
+// Survey checks the copies of some pieces on their homes, and calls each with every chunk.
 func (env *Env) Survey(ctx context.Context, groups *placement.Groups, pieces iter.Seq2[replica.Piece, error], d replica.Depth, each func(Surveyed) error) error {
 	return Surveyor(env.versions.SurveyHomes).All(ctx, groups, pieces, d, each)
 }
 
-// All goes through pieces a chunk at a time. It ends at the first error.
+// All surveys pieces a chunk at a time, and calls each with every chunk. It ends at the first error.
 func (look Surveyor) All(ctx context.Context, groups *placement.Groups, pieces iter.Seq2[replica.Piece, error], d replica.Depth, each func(Surveyed) error) error {
 	for listed, err := range manifest.Chunks(pieces, version.Chunk) {
 		if err != nil {
@@ -47,7 +47,7 @@ func (look Surveyor) All(ctx context.Context, groups *placement.Groups, pieces i
 // ErrEnough ends a survey early, once it has found what it was looking for.
 var ErrEnough = errors.New("the survey has reached its limit")
 
-// ConditionsOf returns that of each of the PlacesOf some pieces.
+// ConditionsOf checks every copy of some pieces, and of the other files in their stripes.
 func (env *Env) ConditionsOf(ctx context.Context, pieces []replica.Piece) (map[replica.Copy]replica.Condition, error) {
 	conditions := map[replica.Copy]replica.Condition{}
 	var files []replica.Piece
@@ -68,13 +68,13 @@ func (env *Env) ConditionsOf(ctx context.Context, pieces []replica.Piece) (map[r
 	return conditions, err
 }
 
-// IsLostForGood reports whether no disk can have a manifest's file. Its group may have left a dead node that has the last sound copy.
+// IsLostForGood reports whether no disk can have a file. It looks beyond the homes, since the group may have left the last sound copy on a dead node.
 func (env *Env) IsLostForGood(ctx context.Context, groups *placement.Groups, listed replica.Piece) bool {
 	found, err := env.files.Survey(ctx, []replica.Piece{groups.Everywhere(env.files.Roster(), listed)}, replica.ByName, replica.EveryNode)
 	return err == nil && replica.LostForGood(found[0])
 }
 
-// IsInReach reports whether all of a version's rows are.
+// IsInReach reports whether every row of a version can be read now.
 func (env *Env) IsInReach(ctx context.Context, v *version.Version) bool {
 	for pieces, err := range manifest.Chunks(v.All().All(env.versions.Opener(ctx, segment.Background, v.Groups)), version.Chunk) {
 		found, unasked := env.files.Survey(ctx, v.Groups.LocateAll(pieces), replica.ByName, replica.EveryNode)

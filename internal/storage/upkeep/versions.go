@@ -23,20 +23,21 @@ func (env *Env) FilesOf(ctx context.Context, v *version.Version) iter.Seq2[repli
 	return v.Files(env.versions.Opener(ctx, segment.Background, v.Groups))
 }
 
-// LacksNote reports whether a version is an open ingest that needs a new note, given the conditions of those that it has.
+// LacksNote reports whether a version is an open ingest that needs a new note, given the conditions of its notes' copies.
 func LacksNote(v *version.Version, notes [][]replica.Condition) bool {
 	return v.IsNoted() && (len(notes) == 0 || slices.ContainsFunc(notes, replica.AllGone))
 }
 
-// ErrPageAway is the error of FilesInReach for a page that may yet be read.
+// ErrPageAway says that a page of a manifest can't be read now, but may be later.
 var ErrPageAway = errors.New("a page of the manifest is out of reach")
 
-// FilesInReach is FilesOf, but passes over whatever is under a page that is lost for good. One that is only away may list anything.
+// FilesInReach is like FilesOf, but skips whatever is listed under a page that is lost for good.
+// A page that is only out of reach may list anything, so it gives ErrPageAway.
 func (env *Env) FilesInReach(ctx context.Context, v *version.Version) iter.Seq2[replica.Piece, error] {
 	return v.Files(env.OpenOrSkip(ctx, segment.Background, v.Groups))
 }
 
-// OpenOrSkip takes a page that is lost for good as empty.
+// OpenOrSkip returns a reader of pages for which one that is lost for good is empty.
 func (env *Env) OpenOrSkip(ctx context.Context, class segment.Class, groups *placement.Groups) manifest.Opener {
 	open := env.versions.Opener(ctx, class, groups)
 	return func(file replica.Piece) (*manifest.Page, error) {
@@ -51,8 +52,8 @@ func (env *Env) OpenOrSkip(ctx context.Context, class segment.Class, groups *pla
 	}
 }
 
-// RacedOr returns ErrRaced in place of an error that may have come from the moving of a version's files.
-// Another node may have done the reading, and then only the kind of its error is known.
+// RacedOr returns ErrRaced if a version's files have been moved since it was loaded, which may explain an error. Otherwise it returns that error.
+// It goes by the error's kind, which is all that is known of it if another node did the reading.
 func (env *Env) RacedOr(ctx context.Context, old *version.Version, err error) error {
 	if err != nil && ctx.Err() == nil {
 		now, unread := env.versions.Load(ctx, old.Ref())
@@ -63,10 +64,10 @@ func (env *Env) RacedOr(ctx context.Context, old *version.Version, err error) er
 	return err
 }
 
-// ErrLost is in the chain of a move's error if trying again would not help.
+// ErrLost is wrapped by the error of a read that would not succeed if it were tried again.
 var ErrLost = errors.New("all its copies are lost or damaged")
 
-// lostOr adds ErrLost to the error of reading a file, unless that may pass.
+// lostOr adds ErrLost to the error of reading a file, if every copy is gone.
 func (env *Env) lostOr(ctx context.Context, file replica.Piece, err error) error {
 	if found, unread := env.files.Survey(ctx, []replica.Piece{file}, replica.ByReread, replica.EveryNode); unread == nil && replica.AllGone(found[0]) {
 		return fmt.Errorf("%w: %w", err, ErrLost)
@@ -74,7 +75,7 @@ func (env *Env) lostOr(ctx context.Context, file replica.Piece, err error) error
 	return err
 }
 
-// Opener reads the pages of a version that is to move.
+// Opener returns a reader of pages whose errors wrap ErrLost if the page has no copy left.
 func (env *Env) Opener(ctx context.Context, class segment.Class, groups *placement.Groups) manifest.Opener {
 	open := env.versions.Opener(ctx, class, groups)
 	return func(file replica.Piece) (*manifest.Page, error) {
