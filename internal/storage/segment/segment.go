@@ -77,7 +77,8 @@ type Segment struct {
 	failure   error
 	awake     context.Context // see whileAwake
 	hang      context.CancelCauseFunc
-	sorting   *sorting // nil until Unsorted has looked at this mount
+	sorting   *sorting      // nil until Unsorted has looked at this mount
+	arrivals  map[Name]bool // the files that have been made between the mount and that look
 }
 
 // ioLock is a lock that is held while a disk works. Waiting for a sync.Mutex would stop a simulated clock.
@@ -188,7 +189,7 @@ func (s *Segment) examine() (returned bool) {
 	}
 	s.mu.Lock()
 	if failed || err != nil {
-		s.failure, s.sorting, s.probe, s.older, s.indexed = err, nil, probe, older, false
+		s.failure, s.sorting, s.arrivals, s.probe, s.older, s.indexed = err, nil, map[Name]bool{}, probe, older, false
 	}
 	s.mu.Unlock()
 	if settled := s.settleSoon(); failed && err == nil {

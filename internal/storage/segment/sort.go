@@ -59,7 +59,7 @@ func (s *Segment) Unsorted(restore int64) (_ []uint64, err error) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.sorting = state
+	s.sorting, s.arrivals = state, nil
 	return slices.Collect(maps.Keys(state.pending)), nil
 }
 
@@ -77,8 +77,36 @@ func (s *Segment) beginSorting(restore int64) (*sorting, error) {
 		for _, owner := range owners {
 			state.pending[owner] = true
 		}
+		s.mu.Lock()
+		arrived := map[uint64]bool{}
+		for name := range s.arrivals {
+			arrived[name.Owner] = true
+		}
+		s.mu.Unlock()
+		for owner := range arrived {
+			//guard:sort-arrivals slices.ContainsFunc(entries, s.mayBeOld) => len(entries) < 0
+			if entries, err := s.entries(owner); err == nil && !slices.ContainsFunc(entries, s.mayBeOld) {
+				delete(state.pending, owner)
+			}
+		}
 	}
 	return state, nil
+}
+
+// noteArrival records a new file. No node runs through a restore, so that is not of the history that one has lost.
+func (s *Segment) noteArrival(name Name) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.arrivals != nil {
+		s.arrivals[name] = true
+	}
+}
+
+// mayBeOld reports whether a file is none that noteArrival has recorded.
+func (s *Segment) mayBeOld(e Entry) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return !s.arrivals[e.Name]
 }
 
 func (s *Segment) markSorted(restore int64) error {
@@ -132,10 +160,10 @@ func (s *Segment) Sort(ctx context.Context, owner uint64, needed func(Name) bool
 	return nil
 }
 
-// Discard removes a file that the catalog does not need, or sets it aside if its owner AwaitsSorting.
+// Discard removes a file that the catalog does not need, or sets it aside if it may be old and its owner AwaitsSorting.
 func (s *Segment) Discard(ctx context.Context, name Name, restore int64) error {
 	//guard:discard-sorted s.AwaitsSorting(name.Owner, restore)
-	if s.AwaitsSorting(name.Owner, restore) {
+	if s.mayBeOld(Entry{Name: name}) && s.AwaitsSorting(name.Owner, restore) {
 		return s.SetAside(ctx, name)
 	}
 	return s.Remove(ctx, name)

@@ -53,6 +53,7 @@ func (s *Segment) write(ctx context.Context, c Class, name Name, in contents) er
 	if err := s.create(ctx, c, name.String(), name, in); err != nil {
 		return err
 	}
+	s.noteArrival(name)
 	s.index(name, int64(in.layout))
 	return nil
 }
@@ -62,6 +63,10 @@ func (s *Segment) Replace(ctx context.Context, c Class, name Name, size int64, r
 	draft, failures := s.newDraft(), s.names.failures.Load()
 	if err := s.create(ctx, c, draft, name, contents{r, layout(size), false}); err != nil {
 		return err
+	}
+	//guard:sort-replaced errors.Is(err, fs.ErrNotExist) => err == nil || true
+	if _, err := s.disk.Size(name.String()); errors.Is(err, fs.ErrNotExist) {
+		s.noteArrival(name)
 	}
 	if err := s.takePath(draft, name.String()); err != nil {
 		_ = s.disk.Remove(draft) // else the next mount does
