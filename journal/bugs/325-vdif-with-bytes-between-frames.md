@@ -15,6 +15,8 @@
 | Learn from every run of bytes between two headers | Failed a test: with every other frame filled, the fill became a habit, and a lost polarisation went unseen. |
 | Find the next frame by its mark alone, when telling the format | Failed 1 of 800 random captures: zeros in a packet's header, with the start of the frame's, passed for the header of a longer frame. |
 
+**Cost.** None that `BenchmarkRead` shows: in three runs each, 2-bit frames were read at 2,141 to 2,584 MB/s before, and 2,365 to 2,675 after.
+
 **Limits.** A tear that leaves exactly the usual spacing can't be seen, as in a file with none. A block's header that looks like nothing in the first 2 MiB is still judged by the frames' times.
 
 **Tests.** `TestVDIFPacketsKeepEverySoundFrameAndNoTornOne`, `TestVDIFBlocksScatteredOverFilesKeepEverySoundFrame` and `TestASerialNumberDoesNotMakeAFramesSecondItsLength`.

@@ -12,6 +12,8 @@
 | 12 and 16 | 2.3 ns, which is tempo2's rounding | 6,421 | 1.1 s |
 | 16 and 32 | 3.3 ns | 16,578 | 1.7 s |
 
+For half an hour at 1,100 to 1,900 MHz, 74 of 80 real files passed at the first attempt, in 0.7 to 1.0 s, and one at the second. Five were refused: their `DE414` ends in 2020, after which tempo2 is tens of seconds out and says nothing.
+
 - **Path not taken.** Always using 16 terms would cut the longest scan from 48 hours to 12, since a predictor may have 256 KiB. A narrow band would do for the fold, but an archive of a part of the band needs the rest.
 - **Wrong guess.** Shorter segments were expected always to help. Where the pulsar is below the horizon, tempo2's troposphere has poles, and segments of 300 s missed by 535 µs where those of 1,200 s missed by 53.
   So the finer attempts leave the troposphere out, and a simulated scan at the horizon folds where it was refused.
