@@ -57,7 +57,7 @@ func (lf *LostAndFound) Routes(mux *http.ServeMux) {
 // Duties returns the background work of every node.
 func (lf *LostAndFound) Duties() []upkeep.Duty {
 	return []upkeep.Duty{
-		{What: "sorting files after a restore", Every: lf.versions.Pace, Step: (&sorter{LostAndFound: lf}).step},
+		{What: "sorting files after a restore", Every: lf.versions.Pace, Step: (&sorter{versions: lf.versions, env: lf.env, collector: lf.collector, sortedOnce: &lf.sortedOnce}).step},
 		{What: "examining files that the catalog does not know", Every: lf.versions.Pace, Step: lf.examineUnclaimed},
 	}
 }

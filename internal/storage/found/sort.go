@@ -5,8 +5,10 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync/atomic"
 
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/collect"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
@@ -16,7 +18,11 @@ import (
 
 // sorter goes through this node's disks after a restore with loss, and sets aside for lost+found the files that the catalog does not need.
 type sorter struct {
-	*LostAndFound
+	versions   *version.Store
+	env        *upkeep.Env
+	collector  *collect.Collector
+	sortedOnce *atomic.Bool // which it sets
+
 	restored catalog.Entry
 }
 
@@ -24,7 +30,7 @@ func (s *sorter) step(ctx context.Context) (failure error) {
 	if s.restored, failure = s.env.RestoredEntry(ctx); failure != nil {
 		return failure
 	}
-	for _, seg := range s.files.Local() {
+	for _, seg := range s.versions.Files.Local() {
 		unsorted, err := seg.Unsorted(catalog.LastRestore(s.restored))
 		for ids := range slices.Chunk(unsorted, upkeep.OwnersAtOnce) {
 			owners, unread := s.versions.Owners(ctx, ids, false)

@@ -57,7 +57,7 @@ func (rep *Repairer) measureHere(ctx context.Context, r measureRequest) (c conte
 	for sh, now := range rep.env.Shards(groups) {
 		if now.Place.Homes.And(now.Place.Further).Has(rep.env.Site(sh.Segment)) {
 			c.Groups[sh.Group.String()] = now.Digest.Bytes
-		} else if now.Place.Next == nil && !rep.scheduler.stuck(sh) {
+		} else if now.Place.Next == nil && !rep.scheduler.hasUnreadable(sh) {
 			c.Leaving = true
 		}
 	}

@@ -140,8 +140,8 @@ func (r *scheduler) step(ctx context.Context) (err error) {
 	return err
 }
 
-// stuck reports whether a shard's last try left files that can't be read.
-func (r *scheduler) stuck(sh upkeep.Shard) bool {
+// hasUnreadable reports whether a shard's last try left files that can't be read.
+func (r *scheduler) hasUnreadable(sh upkeep.Shard) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.states[sh] != nil && r.states[sh].Last.Unreadable > 0

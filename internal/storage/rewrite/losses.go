@@ -29,15 +29,15 @@ const (
 )
 
 // leftOf says what is left of a piece, after asking every place that the piece names.
-func (rw *Rewriter) leftOf(ctx context.Context, p replica.Piece) remains {
-	found, err := rw.files.Survey(ctx, []replica.Piece{p}, replica.ByName, replica.EveryNode)
+func leftOf(ctx context.Context, files *replica.Store, p replica.Piece) remains {
+	found, err := files.Survey(ctx, []replica.Piece{p}, replica.ByName, replica.EveryNode)
 	if err != nil || !replica.AllGone(found[0]) {
 		return rowsLeft
 	} else if !replica.LostForGood(found[0]) {
 		return strandedLeft
 	}
 	//guard:loss-damaged replica.ByTrace => replica.ByName
-	if found, err = rw.files.Survey(ctx, []replica.Piece{p}, replica.ByTrace, replica.EveryNode); err != nil || !replica.LostForGood(found[0]) {
+	if found, err = files.Survey(ctx, []replica.Piece{p}, replica.ByTrace, replica.EveryNode); err != nil || !replica.LostForGood(found[0]) {
 		return damagedLeft
 	}
 	return nothingLeft
@@ -45,7 +45,9 @@ func (rw *Rewriter) leftOf(ctx context.Context, p replica.Piece) remains {
 
 // formerFiles is the files that a version has before a move. It decides which pieces the move may list as lost.
 type formerFiles struct {
-	*Rewriter
+	versions *version.Store
+	env      *upkeep.Env
+
 	of *version.Version
 	// mayStay says that the nodes in use have room for their stripes.
 	mayStay bool
@@ -65,7 +67,7 @@ func (m *rowMover) formerFilesOf(ctx context.Context, w *version.Mover, old *ver
 	if err != nil || !has.MustGo(m.versions.RoomForStripes()) {
 		return nil, err
 	}
-	files = &formerFiles{Rewriter: m.Rewriter, of: old, kept: upkeep.Owners{}, mayKeep: damagedLeft}
+	files = &formerFiles{versions: m.versions, env: m.env, of: old, kept: upkeep.Owners{}, mayKeep: damagedLeft}
 	if has.Partial { // its other rows can't wait for a node that may never return
 		files.mayKeep = strandedLeft
 	}
@@ -119,7 +121,7 @@ func (f *formerFiles) lack(ctx context.Context, p replica.Piece) bool {
 				search, most = groups.Everywhere, f.mayKeep
 			}
 			//guard:loss-remains most => max(most, strandedLeft)
-			if old.Box.Overlap(p.Box) > 0 && f.leftOf(ctx, search(f.files.Roster(), old)) > most {
+			if old.Box.Overlap(p.Box) > 0 && leftOf(ctx, f.versions.Files, search(f.versions.Files.Roster(), old)) > most {
 				return false
 			}
 			isRows = isRows || old.Box == p.Box && old.Sum == p.Sum
@@ -181,7 +183,7 @@ func (rw *Rewriter) freeCrampedSpare(ctx context.Context, v *version.Version) er
 	if err != nil || !spare.Cramped(rw.versions.RoomForStripes()) {
 		return err
 	}
-	former := &formerFiles{Rewriter: rw, of: v}
+	former := &formerFiles{versions: rw.versions, env: rw.env, of: v}
 	showWhole := func() error {
 		//guard:cramped-spare-whole rw.showWhole(ctx, v, v.Code(), rw.env.FilesOf(ctx, v), replica.ByName, former.excuse) => func(any) error { return nil }(former)
 		return rw.showWhole(ctx, v, v.Code(), rw.env.FilesOf(ctx, v), replica.ByName, former.excuse)

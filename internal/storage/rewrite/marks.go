@@ -14,9 +14,9 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
-// janitor works through the versions that are marked in the catalog as needing something.
-type janitor struct {
-	*Rewriter
+// marks works through, for the janitor, the versions that are marked in the catalog as needing something.
+type marks struct {
+	versions *version.Store
 	// tried holds the last failure of the work for each mark.
 	tried sync.Map
 }
@@ -36,35 +36,25 @@ func (f failedTry) holdsOff(mark catalog.Entry, pace time.Duration) bool {
 	return time.Since(f.at) < upkeep.RetryPaces*pace
 }
 
-// mendDegraded tries to mend each version that is marked as degraded.
-func (j *janitor) mendDegraded(ctx context.Context) error {
-	return j.eachMarked(ctx, version.DegradedPrefix, "", "a version lacks copies and can't be mended yet", j.Mend)
-}
-
-// followAppends has each append that has closed take up the files of any move that it missed.
-func (j *janitor) followAppends(ctx context.Context) error {
-	return j.eachMarked(ctx, version.BehindPrefix, "", "an append can't yet share the files of a version that has moved", j.catchUp)
-}
-
 // eachMarked works on each version that has a mark under a prefix, and before end if that is set. It deletes the marks of those that are done,
 // and skips those that have just failed.
-func (j *janitor) eachMarked(ctx context.Context, prefix, end, warning string, work func(context.Context, signal.Ref) error) error {
-	return j.versions.EachKey(ctx, prefix, end, func(ctx context.Context, e catalog.Entry) error {
-		last, failedBefore := j.tried.Load(e.Key)
-		if failedBefore && last.(failedTry).holdsOff(e, j.versions.Pace) {
+func (m *marks) eachMarked(ctx context.Context, prefix, end, warning string, work func(context.Context, signal.Ref) error) error {
+	return m.versions.EachKey(ctx, prefix, end, func(ctx context.Context, e catalog.Entry) error {
+		last, failedBefore := m.tried.Load(e.Key)
+		if failedBefore && last.(failedTry).holdsOff(e, m.versions.Pace) {
 			return nil
 		}
 		if err := version.UntilSettled(ctx, func() error { return work(ctx, version.RefIn(e.Key)) }); errors.Is(err, errMoving) {
 			return nil
 		} else if err != nil {
 			expected := errors.Is(err, errOpen) || errors.Is(err, errUnasked) || errors.Is(err, version.ErrSpareShared)
-			if j.tried.Store(e.Key, failedTry{monotonic.Now(), e.Rev, err}); !failedBefore && !expected {
+			if m.tried.Store(e.Key, failedTry{monotonic.Now(), e.Rev, err}); !failedBefore && !expected {
 				slog.Warn(warning, "signal", version.RefIn(e.Key), "error", err)
 			}
 			return nil
 		}
-		j.tried.Delete(e.Key)
+		m.tried.Delete(e.Key)
 		//guard:mark-end e.Same()
-		return j.versions.Commit(ctx, []catalog.Cond{e.Same()}, catalog.Delete(e.Key))
+		return m.versions.Commit(ctx, []catalog.Cond{e.Same()}, catalog.Delete(e.Key))
 	})
 }

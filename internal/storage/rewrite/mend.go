@@ -82,7 +82,7 @@ func (rw *Rewriter) mendAll(ctx context.Context, v *version.Version, files iter.
 	var short error
 	var lost *replica.Piece // for good, from a stripe
 	anyMended := false      // which may let the next try decode that
-	others := standIns{Rewriter: rw, of: v}
+	others := rw.standInsOf(v)
 	err := rw.env.Survey(ctx, v.Groups, files, replica.ByName, func(chunk upkeep.Surveyed) error {
 		links, err := rw.lostFound.LostLinks(ctx, chunk)
 		if err != nil {

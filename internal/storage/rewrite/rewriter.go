@@ -8,6 +8,7 @@
 package rewrite
 
 import (
+	"context"
 	"net/http"
 
 	"golang.org/x/sync/semaphore"
@@ -49,11 +50,15 @@ func (rw *Rewriter) Routes(mux *http.ServeMux) {
 
 // JanitorDuties returns the background work that only the janitor does.
 func (rw *Rewriter) JanitorDuties() []upkeep.Duty {
-	pace, j := rw.versions.Pace, &janitor{Rewriter: rw}
-	sealer := &sealer{j, semaphore.NewWeighted(sealWidth)}
+	pace, marked := rw.versions.Pace, &marks{versions: rw.versions}
+	sealer := &sealer{rw, marked, semaphore.NewWeighted(sealWidth)}
 	return []upkeep.Duty{
-		{What: "mending versions", Every: pace, Step: j.mendDegraded},
-		{What: "following appends", Every: pace, Step: j.followAppends},
+		{What: "mending versions", Every: pace, Step: func(ctx context.Context) error {
+			return marked.eachMarked(ctx, version.DegradedPrefix, "", "a version lacks copies and can't be mended yet", rw.Mend)
+		}},
+		{What: "following appends", Every: pace, Step: func(ctx context.Context) error {
+			return marked.eachMarked(ctx, version.BehindPrefix, "", "an append can't yet share the files of a version that has moved", rw.catchUp)
+		}},
 		{What: "sealing recordings", Every: pace, Step: sealer.step},
 		{What: "freeing spares", Every: pace, Step: sealer.freeSpares},
 	}

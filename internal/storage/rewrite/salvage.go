@@ -92,7 +92,7 @@ func (rw *Rewriter) takeUpBeforeLoss(ctx context.Context, v *version.Version) er
 
 // salvageAll gives w a version's pieces, with a new one for each that has no whole copy.
 func (rw *Rewriter) salvageAll(ctx context.Context, w *version.Mover, v *version.Version) (changed bool, err error) {
-	others := standIns{Rewriter: rw, of: v}
+	others := rw.standInsOf(v)
 	err = upkeep.Surveyor(rw.versions.SurveyCopies).All(ctx, w.Groups, v.All().All(rw.versions.Opener(ctx, segment.Job, w.Groups)), replica.ByReread, func(chunk upkeep.Surveyed) error {
 		var orders []replica.Recopy
 		var salvaged []replica.Piece

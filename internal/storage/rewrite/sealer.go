@@ -33,7 +33,8 @@ type sealedFor struct {
 // sealer is the janitor's part in sealing: it seals and proves the recordings that are marked, narrows the stripes for which a drain
 // leaves too few nodes, and frees the spares.
 type sealer struct {
-	*janitor
+	*Rewriter
+	marks *marks
 	turns *semaphore.Weighted
 }
 
@@ -44,7 +45,7 @@ func (s *sealer) step(ctx context.Context) error {
 	if err := s.markAll(ctx); err != nil {
 		return err
 	}
-	return s.eachMarked(ctx, version.UnsealedPrefix, "", "a recording can't be sealed yet", s.seal)
+	return s.marks.eachMarked(ctx, version.UnsealedPrefix, "", "a recording can't be sealed yet", s.seal)
 }
 
 // markAll marks every version that needs sealing or resealing, whenever the room for stripes has changed. That also finds recordings of earlier releases.
@@ -110,7 +111,7 @@ func (s *sealer) seal(ctx context.Context, ref signal.Ref) error {
 	}
 	var written atomic.Int64
 	for _, e := range last {
-		if _, failed := s.tried.Load(e.Key); !failed && version.RefIn(e.Key) != ref {
+		if _, failed := s.marks.tried.Load(e.Key); !failed && version.RefIn(e.Key) != ref {
 			_ = s.recode(ctx, version.RefIn(e.Key), &written, s.choose) // it has a mark of its own
 		}
 	}
@@ -135,7 +136,7 @@ func (s *sealer) seal(ctx context.Context, ref signal.Ref) error {
 
 // SealMarked does now what the janitor does for a marked version.
 func (rw *Rewriter) SealMarked(ctx context.Context, ref signal.Ref) error {
-	s := sealer{&janitor{Rewriter: rw}, semaphore.NewWeighted(1)}
+	s := sealer{rw, &marks{versions: rw.versions}, semaphore.NewWeighted(1)}
 	return version.UntilSettled(ctx, func() error { return s.seal(ctx, ref) })
 }
 
@@ -177,7 +178,7 @@ func (s *sealer) freeSpares(ctx context.Context) error {
 	if s.needsRoomOfSpares(ctx) {
 		end = ""
 	}
-	return s.eachMarked(ctx, version.SparePrefix, end, "the old copies of a sealed recording can't be freed yet", func(ctx context.Context, ref signal.Ref) error {
+	return s.marks.eachMarked(ctx, version.SparePrefix, end, "the old copies of a sealed recording can't be freed yet", func(ctx context.Context, ref signal.Ref) error {
 		return s.unlessPurged(ctx, ref, s.freeSpare(ctx, ref, upkeep.Owners{}))
 	})
 }

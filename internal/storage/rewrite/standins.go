@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/found"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/upkeep"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -19,10 +20,18 @@ import (
 
 // standIns looks for other files with the same rows as a version's lost pieces.
 type standIns struct {
-	*Rewriter
+	versions  *version.Store
+	files     *replica.Store
+	env       *upkeep.Env
+	lostFound *found.LostAndFound
+
 	of    *version.Version
 	trees []*version.Holding // nil until they are needed
 	forms []*found.Source    // those in lost+found, likewise
+}
+
+func (rw *Rewriter) standInsOf(v *version.Version) *standIns {
+	return &standIns{versions: rw.versions, files: rw.files, env: rw.env, lostFound: rw.lostFound, of: v}
 }
 
 // readTrees finds the holdings of the version's name that no other of them continues, and those that it keeps for lost rows.

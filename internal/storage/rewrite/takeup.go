@@ -94,8 +94,8 @@ func (rw *Rewriter) lackingIn(ctx context.Context, src *found.Source, v *version
 			continue
 		}
 		for own, err := range v.All().During(rw.env.OpenOrSkip(ctx, segment.Background, v.Groups), p.Box.From, p.Box.To) {
-			//guard:take-up-remains rw.leftOf(ctx, v.Groups.Everywhere(roster, own)) != nothingLeft
-			if err != nil || own.Box.Overlap(p.Box) > 0 && rw.leftOf(ctx, v.Groups.Everywhere(roster, own)) != nothingLeft {
+			//guard:take-up-remains leftOf(ctx, rw.files, v.Groups.Everywhere(roster, own)) != nothingLeft
+			if err != nil || own.Box.Overlap(p.Box) > 0 && leftOf(ctx, rw.files, v.Groups.Everywhere(roster, own)) != nothingLeft {
 				return nil, 0, false
 			}
 		}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/repair"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/upkeep"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
@@ -21,7 +22,10 @@ func AskAudit(node int) []catalog.Op { return append(version.Audit(node), versio
 
 // diskWatch tells the cluster what becomes of this node's disks.
 type diskWatch struct {
-	*Checker
+	versions *version.Store
+	env      *upkeep.Env
+	repairer *repair.Repairer
+
 	// announce is set while the node's partners have yet to be asked to compare their groups with it.
 	// Every start needs that, because a disk that was rolled back looks perfectly healthy from here.
 	announce bool
@@ -31,7 +35,7 @@ type diskWatch struct {
 }
 
 func (w *diskWatch) step(ctx context.Context) error {
-	err := w.files.WatchDisks(ctx, func(returned bool) error {
+	err := w.versions.Files.WatchDisks(ctx, func(returned bool) error {
 		if returned || !w.looked {
 			w.look()
 		}
@@ -68,7 +72,7 @@ func (w *diskWatch) askAudit(ctx context.Context) error {
 // were taken for empty, a restart of two nodes with many files would start a census.
 func (w *diskWatch) look() {
 	w.looked = true
-	for _, seg := range w.files.Local() {
+	for _, seg := range w.versions.Files.Local() {
 		status := seg.Status()
 		w.looked, w.empty = w.looked && !status.Indexing, w.empty || !status.Indexing && status.Files == 0
 	}

@@ -53,7 +53,7 @@ func (chk *Checker) Routes(mux *http.ServeMux) {
 
 // DiskWatch returns the step by which every node tells the cluster what becomes of its disks.
 func (chk *Checker) DiskWatch() func(context.Context) error {
-	return (&diskWatch{Checker: chk, announce: true}).step
+	return (&diskWatch{versions: chk.versions, env: chk.env, repairer: chk.repairer, announce: true}).step
 }
 
 // JanitorDuties returns the background work that only the janitor does.
