@@ -178,7 +178,7 @@ func (lf *LostAndFound) Found(ctx context.Context) (api.Found, error) {
 	// A version has had a top page for each placement of its rows. The fullest stands for all.
 	offer := func(src *Source) (listedWhole bool) {
 		if lf.hasWhole(ctx, src) && !lf.isPlacedOtherwise(ctx, src) {
-			return false // this is a spare copy of its manifest, or one from before a repair
+			return false // this is a leftover copy of its manifest, or one from before a repair
 		}
 		id, v := identity{src.Ref(), src.Created}, api.FoundVersion{ID: src.listedAs, Signal: src.Signal, MissingRows: lf.MissingRows(ctx, src)}
 		leftOut := (&manifest.Page{Pieces: src.leftOut}).Totals().Rows

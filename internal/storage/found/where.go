@@ -122,7 +122,7 @@ func apartFirst(seen []sighting) (apart []sighting) {
 func (lf *LostAndFound) LostLinks(ctx context.Context, chunk upkeep.Surveyed) ([][]replica.Copy, error) {
 	var files []sought
 	var pieceOf []int
-	spared := false
+	anySpare := false
 	for i, p := range chunk.Pieces {
 		if !replica.AllGone(chunk.Found[i]) {
 			continue
@@ -131,14 +131,14 @@ func (lf *LostAndFound) LostLinks(ctx context.Context, chunk upkeep.Surveyed) ([
 			files, pieceOf = append(files, sought{Name: c.File, Size: p.Size}), append(pieceOf, i)
 		}
 		for _, c := range p.Spare {
-			files, pieceOf, spared = append(files, sought{Name: c.File, Size: p.Size}), append(pieceOf, i), true
+			files, pieceOf, anySpare = append(files, sought{Name: c.File, Size: p.Size}), append(pieceOf, i), true
 		}
 	}
 	links := make([][]replica.Copy, len(chunk.Pieces))
 	if len(files) == 0 {
 		return links, nil
 	}
-	if ever, err := lf.versions.Catalog.GetMany(ctx, catalog.RestoredKey, adoptedKey); err != nil || ever[0].Rev+ever[1].Rev == 0 && !spared {
+	if ever, err := lf.versions.Catalog.GetMany(ctx, catalog.RestoredKey, adoptedKey); err != nil || ever[0].Rev+ever[1].Rev == 0 && !anySpare {
 		return links, err
 	}
 	sightings, err := lf.where(ctx, files)

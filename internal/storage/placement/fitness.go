@@ -6,7 +6,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 )
 
-// This file has what the fitness of its sites means for a group: how safe it is, and which sites it must leave. It holds for any
+// This file says what the fitness of its sites means for a group: how safe it is, and which sites it must leave. It holds for any
 // k+m homes of which k suffice. Two copies are 1+1.
 
 // Margin returns how many more nodes a group on some homes may lose, whichever they are: those that have a home which

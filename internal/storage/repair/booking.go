@@ -102,7 +102,7 @@ func (rep *Repairer) book(ctx context.Context, sh upkeep.Shard, place placement.
 	rep.files.EmptyCaches(ctx) // for the next try, and for other groups
 	// A move that can't end fills the disks only if some rows lack a copy.
 	to := placement.Fit(size.Slices, rooms, short)
-	if to == nil && rep.fitsButForHalfCopy(ctx, sh.Group, site, size.Slices, rooms) {
+	if to == nil && rep.fitsButForUnfinished(ctx, sh.Group, site, size.Slices, rooms) {
 		to = placement.Fit(size.Slices, rooms, true)
 	}
 	if (to == nil || slices.Contains(to, placement.Nowhere)) && (short || place.Homes.Any(view.Unfit)) {
@@ -120,11 +120,11 @@ func (rep *Repairer) book(ctx context.Context, sh upkeep.Shard, place placement.
 	return false, cmp.Or(rep.split(ctx, place, slot, placement.Cut(sh.Group, place.Homes, size.Slices, goals)), version.ErrRaced)
 }
 
-// fitsButForHalfCopy reports whether a group would fit, counting as free the room that its unfinished copy takes on the site that it is going to.
+// fitsButForUnfinished reports whether a group would fit, counting as free the room that its unfinished copy takes on the site that it is going to.
 // After a split, each part either keeps its files there, or frees their room as its move ends.
-func (rep *Repairer) fitsButForHalfCopy(ctx context.Context, g placement.Group, site replica.Site, all []placement.Slice, rooms []int64) bool {
-	half, _ := rep.askSize(ctx, site, g, 0) // one that does not answer has none
-	return placement.Fit(all, append(slices.Clip(rooms), half.Room), false) != nil
+func (rep *Repairer) fitsButForUnfinished(ctx context.Context, g placement.Group, site replica.Site, all []placement.Slice, rooms []int64) bool {
+	unfinished, _ := rep.askSize(ctx, site, g, 0) // one that does not answer has none
+	return placement.Fit(all, append(slices.Clip(rooms), unfinished.Room), false) != nil
 }
 
 // redirect looks for another site with room for one slot of a group's goal, leaving out those in not. If it finds one, it commits the new goal

@@ -127,7 +127,7 @@ func (rep *Repairer) makeWayHere(ctx context.Context, r wayRequest) (leaving int
 	for sh, now := range rep.env.Shards(groups) {
 		switch h := (placement.Housed{Group: sh.Group, Place: now.Place}); {
 		case sh.Segment != r.Segment:
-		case h.Place.Next != nil && !h.Place.Homes.Has(here): // a half copy, whose own move may be stuck
+		case h.Place.Next != nil && !h.Place.Homes.Has(here): // an unfinished copy, whose own move may be stuck
 		case h.Place.Goal().Has(r.To) && !h.Place.Goal().And(h.Place.Further).Has(here) && !h.Place.Homes.Any(rep.versions.View(roster).Out):
 			leaving += now.Digest.Room
 		case h.MayMakeWay(roster, rep.versions.View(roster), here, r.To):

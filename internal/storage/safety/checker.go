@@ -1,5 +1,5 @@
 // Package safety says how safe the stored data is (health.go, gauge.go), and whether it is safe to stop a node (stop.go),
-// to remove one (remove.go) or to purge lost+found (purge.go). It moves no file, and changes no version.
+// to remove one (remove.go) or to purge lost+found (purge.go). It moves no file. It changes only marks, audits and epochs in the catalog.
 //
 // Every answer starts from one list of the nodes and disks that are in doubt, and so may lack files that they should have (doubt.go).
 // A node comes into doubt when it starts or goes down. It leaves by an audit (audit.go), or by a census of all versions (census.go).

@@ -38,7 +38,7 @@ type doubts struct {
 	census censusRecord
 	// starts has the revision of each node's last start, or return of a disk.
 	starts map[int]int64
-	// maintained is the nodes under maintenance, no two of which share a file.
+	// maintained is the nodes under maintenance, no two of which have copies of one file.
 	maintained []int
 	// unclaimed says that some node has files that are in no holding yet, but are to be in lost+found.
 	unclaimed bool

@@ -23,7 +23,7 @@ type waits struct {
 	NoRoom bool  `json:"no_room,omitempty"`
 }
 
-// waitsHere answers for this node's shares, as of the last tick.
+// waitsHere answers for this node's shards, as of the last tick.
 func (chk *Checker) waitsHere(_ context.Context, node int) (w waits, _ error) {
 	view, leaving := chk.versions.View(chk.files.Roster()), exposure{Nodes: []int{node}, Coming: true}
 	for sh, state := range chk.repairer.Statuses() {
