@@ -326,10 +326,7 @@ func (c *Collector) sources(task flow.Task) (times, groups span) {
 	if samples.len() == 0 {
 		return span{}, span{}
 	}
-	frames := span{samples.from * int64(c.Average), samples.to * int64(c.Average)}
-	if f := c.fold(p.result); f != nil {
-		frames = framesIn(f, samples.cover(int64(f.Bins)))
-	}
+	frames := framesBehind(c.recipe.Results[p.result].Detection, samples)
 	times = span{max(0, frames.from-c.cut.Most[p.result]), max(0, frames.to-c.cut.Least[p.result])}
 	groups, first := channels.cover(int64(c.cut.Outputs)), int64(p.result/c.cut.Results*c.channelGroups())
 	return times.cover(stretchesEach(c.merges) * c.cut.Step).clip(all), span{first + groups.from, first + groups.to}

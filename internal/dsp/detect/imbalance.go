@@ -22,30 +22,21 @@ type balance struct {
 	dead map[int]bool // nil until it is needed
 }
 
-// clearImbalanced sets to 0 each value of a box, and its weight, whose imbalance is too great. The rows of weights are one for each channel.
-func clearImbalanced(ctx context.Context, r *recipe.Recipe, result int, box signal.Box, values, weights []float32) error {
-	const samplesAtOnce = 4096
+// clearImbalanced sets to 0 each of some means, and its weight, whose imbalance is too great.
+func clearImbalanced(ctx context.Context, r *recipe.Recipe, result int, m finished) error {
 	res := &r.Results[result]
-	d, n, step := res.Detection, box.Len(), int64(samplesAtOnce)
-	if d.Fold != nil {
-		step = fft.CeilDiv(step, int64(d.Fold.Bins)) * int64(d.Fold.Bins)
-	}
-	for row := range int64(box.Streams / d.Products) {
-		b := balance{recipe: r, result: result, channel: box.Stream/d.Products + int(row), Detection: d}
+	for channel := m.channels.from; channel < m.channels.to; channel++ {
+		b := balance{recipe: r, result: result, channel: int(channel), Detection: res.Detection}
 		if !r.ChecksBalance(res, b.channel) {
 			continue
 		}
-		for from := box.From / step * step; from < box.To; from += step {
-			samples := span{from, from + step}.clip(span{box.From, box.To})
-			found, err := b.imbalanced(ctx, samples, weights[row*n+samples.from-box.From:][:samples.len()])
+		for samples := range m.batches(b.Detection) {
+			found, err := b.imbalanced(ctx, samples, m.weightsOf(channel, samples))
 			if err != nil {
 				return err
 			}
 			for _, sample := range found {
-				weights[row*n+sample-box.From] = 0
-				for product := range int64(d.Products) {
-					values[(row*int64(d.Products)+product)*n+sample-box.From] = 0
-				}
+				m.clearValue(channel, sample)
 			}
 		}
 	}
@@ -79,7 +70,7 @@ func (b *balance) imbalanced(ctx context.Context, samples span, weights []float3
 			for cut, frames := range cells[sample-first] {
 				own, unshared = max(own, math.Abs(frames)), max(unshared, math.Abs(frames-shared[cut]))
 			}
-			valid := float64(weights[sample-samples.from]) * float64(b.Group*max(b.Average, 1))
+			valid := validFrames(b.Detection, weights[sample-samples.from])
 			if worst := min(own, unshared); worst > 0 && valid > 0 && worst/valid > b.recipe.MostImbalance(&b.recipe.Results[b.result], b.channel, valid) {
 				found = append(found, sample)
 			}
@@ -91,11 +82,7 @@ func (b *balance) imbalanced(ctx context.Context, samples span, weights []float3
 // excessLosses returns, for each of some samples, how many more frames than their share the parts up to each cut have lost.
 // A profile's samples are whole sub-integrations. It returns nil if none has lost any.
 func (b *balance) excessLosses(ctx context.Context, samples span) (_ []byPart, err error) {
-	r, frame := b.recipe, int64(b.Frame)
-	frames := span{samples.from * int64(b.Average), samples.to * int64(b.Average)}
-	if f := b.Fold; f != nil {
-		frames = framesIn(f, span{samples.from / int64(f.Bins), samples.to / int64(f.Bins)})
-	}
+	r, frame, frames := b.recipe, int64(b.Frame), framesBehind(b.Detection, samples)
 	if b.dead == nil {
 		if b.dead, err = weight.DeadChannels(ctx, r, b.channel); err != nil {
 			return nil, err

@@ -1,6 +1,7 @@
 package detect
 
 import (
+	"cmp"
 	"context"
 	"iter"
 
@@ -86,7 +87,10 @@ func (d *Detector) Run(ctx context.Context, reducer int, env flow.Env) (flow.Pro
 func store(ctx context.Context, env flow.Env, r *recipe.Recipe, result int, box signal.Box, out []float32) error {
 	values := box.Streams * int(box.Len())
 	if len(out) > values {
-		if err := clearImbalanced(ctx, r, result, box, out[:values], out[values:]); err != nil {
+		products := r.Results[result].Detection.Products
+		m := finished{span{int64(box.Stream / products), int64((box.Stream + box.Streams) / products)}, span{box.From, box.To}, out[:values], out[values:]}
+		whole, first := r.Whole()
+		if err := cmp.Or(clearImbalanced(ctx, whole, first+result, m), clearLeaky(ctx, whole, first+result, m)); err != nil {
 			return err
 		}
 		stored, weights := lowered(r.Results[result].Meta.WeightsOf(box), out[values:])

@@ -20,6 +20,7 @@ type channelSums struct {
 	dropped []stretch  // frames, in order
 
 	misplaced []float64 // by sample, or nil: see job.misplaced
+	leaked    []float64 // likewise: see job.leaked
 }
 
 func (s *channelSums) holds(sample int64) bool {
@@ -179,7 +180,7 @@ func (s *sampler) of(frame int64) int64 {
 func (j *job) handOut(ctx context.Context, channel int, totals []*channelSums, out sink) error {
 	m := j.result.Meta
 	for i, total := range totals {
-		total.misplaced = j.misplaced(channel + i)
+		total.misplaced, total.leaked = j.misplaced(channel+i), j.leaked(channel+i, total)
 	}
 	streams, first, samples := len(totals)*m.NPol, totals[0].from, int64(len(totals[0].weights))
 	if j.takeChannel != nil {
@@ -211,7 +212,7 @@ func (j *job) handOut(ctx context.Context, channel int, totals []*channelSums, o
 }
 
 // settleWeights zeroes, within a box, the sums of weights that are too small to divide
-// by or too imbalanced, and compares them all with those of any stored result.
+// by, too imbalanced or too leaky, and compares them all with those of any stored result.
 func (j *job) settleWeights(ctx context.Context, box signal.Box, totals []*channelSums) error {
 	d, n := j.result.Detection, int(box.Len())
 	unit := float64(d.Group * max(d.Average, 1))
@@ -235,11 +236,15 @@ func (j *job) settleWeights(ctx context.Context, box signal.Box, totals []*chann
 			if borderline := math.Abs(want/d.LeastWeight()-1) < 1e-5; borderline && got == 0 || !borderline && want < d.LeastWeight() {
 				sums[i], want = 0, 0
 			}
+			var over float64 // the greatest share of a limit
 			if total.misplaced != nil && want > 0 {
-				over := total.misplaced[box.From+int64(i)] / sum / j.recipe.MostImbalance(&j.result, box.Stream/d.Products+c, sum)
-				if borderline := math.Abs(over-1) < 1e-4; borderline && got == 0 || !borderline && over > 1 {
-					sums[i], want = 0, 0
-				}
+				over = total.misplaced[box.From+int64(i)] / sum / j.recipe.MostImbalance(&j.result, box.Stream/d.Products+c, sum)
+			}
+			if total.leaked != nil && want > 0 {
+				over = max(over, total.leaked[box.From-total.from+int64(i)])
+			}
+			if borderline := math.Abs(over-1) < 1e-4; borderline && got == 0 || !borderline && over > 1 {
+				sums[i], want = 0, 0
 			}
 			wrong, norm = wrong+(got-want)*(got-want), norm+want*want
 		}

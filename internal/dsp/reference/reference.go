@@ -5,7 +5,7 @@
 // transforms are gonum's, and it works out the dispersion from frequencies and
 // DMs, never from the recipe's Chirps. From the recipe it takes only lengths,
 // the samples and frames to keep, the phase bin of each frame the passband of each channel,
-// the gaps of a view, the delays of a response, and the cells and listed times of what is left out.
+// the probes of a leak, the gaps of a view, the delays of a response, and the cells and listed times of what is left out.
 package reference
 
 import (

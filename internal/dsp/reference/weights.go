@@ -72,16 +72,8 @@ func union(all []stretch) (out []stretch) {
 // loseGaps takes from the weights of a channel's frames the share of a band that arrived in a gap or
 // beyond the ends. A swept gap takes only what those have left, which it returns.
 func (j *job) loseGaps(channel, fine int, band recipe.Passband, total *channelSums) (valid []stretch) {
-	r, npol := j.recipe, j.recipe.Input.NPol
-	plain := append(j.counted(j.gapsOf(channel*npol, npol, false)), stretch{-far, 0}, stretch{r.InputSamples(), far})
-	if j.filters() {
-		plain = append(plain, j.counted(slices.Clone(j.leftOut[channel].blanks))...)
-	}
-	plain, input := union(plain), j.arrivals(channel, fine, r.Input.Dedispersed)
-	for i, g := range plain {
-		if r.Args.Edges == recipe.Wrap {
-			g = stretch{max(g.from, 0), min(g.to, r.Length)}
-		}
+	plain, input := j.plainGaps(channel), j.arrivals(channel, fine, j.recipe.Input.Dedispersed)
+	for i, g := range j.withinLap(plain) {
 		j.lose(channel, fine, band, 1, total, seen{g, input}, seen{g, input})
 		if i > 0 {
 			valid = append(valid, stretch{plain[i-1].to, plain[i].from})
@@ -89,6 +81,25 @@ func (j *job) loseGaps(channel, fine int, band recipe.Passband, total *channelSu
 		}
 	}
 	return valid
+}
+
+// plainGaps returns, in order and apart, a channel's gaps that are not swept, its blanks, and the times beyond its ends.
+func (j *job) plainGaps(channel int) []stretch {
+	npol := j.recipe.Input.NPol
+	plain := append(j.counted(j.gapsOf(channel*npol, npol, false)), stretch{-far, 0}, stretch{j.recipe.InputSamples(), far})
+	if j.filters() {
+		plain = append(plain, j.counted(slices.Clone(j.leftOut[channel].blanks))...)
+	}
+	return union(plain)
+}
+
+// withinLap returns what some gaps have of one lap, if the input wraps.
+func (j *job) withinLap(gaps []stretch) []stretch {
+	gaps = slices.Clone(gaps)
+	for i := 0; i < len(gaps) && j.recipe.Args.Edges == recipe.Wrap; i++ {
+		gaps[i] = stretch{max(gaps[i].from, 0), min(gaps[i].to, j.recipe.Length)}
+	}
+	return gaps
 }
 
 // loseSwept takes from the weights of a channel a share of what its swept gaps have of a valid stretch, within a band.
