@@ -105,6 +105,28 @@ func (e ends) with(o ends) ends {
 	return ends{min(e.leastHead, o.leastHead), max(e.mostHead, o.mostHead), min(e.leastTail, o.leastTail), max(e.mostTail, o.mostTail), max(e.sweep, o.sweep)}
 }
 
+// trims returns the head and the tail that some ends give a result, and the samples by which its time is moved from the
+// input's. If all of the band arrives after the reference frequency, or all before, that is the delay to the nearest edge.
+func (r *Recipe) trims(e ends) (head, tail, moved int64) {
+	if r.movesStart() {
+		moved = min(e.mostHead, 0) - min(e.mostTail, 0)
+	}
+	return max(e.mostHead-moved, 0), max(e.mostTail+moved, 0), moved
+}
+
+func (r *Recipe) movesStart() bool {
+	return r.Args.Edges != Wrap && r.Args.Definition >= faithfulDefinition
+}
+
+// Touched returns how many samples before and after its own hold all that some chirps take a sample from.
+// Unlike those of Chirps.Reach, one is negative if the job moves its result's start.
+func (r *Recipe) Touched(s *Chirps) (head, tail int64) {
+	if s == nil || !r.movesStart() {
+		return s.Reach()
+	}
+	return s.before, s.after
+}
+
 // endsAt returns the extremes over the results that some DMs would give.
 func (r *Recipe) endsAt(dms []float64) (ends, error) {
 	e := noEnds

@@ -95,7 +95,7 @@ type Chirps struct {
 
 // chirps returns those of a DM, unless some channel's is past a limit.
 func (a *alignment) chirps(dm float64) (*Chirps, error) {
-	all := &Chirps{alignment: a, dm: dm}
+	all := &Chirps{alignment: a, dm: dm, before: -signal.Far, after: -signal.Far}
 	for channel := a.first; channel < a.first+len(a.unit); channel++ {
 		c := all.At(channel)
 		if turns := math.Abs(c.A) / (4 - 2*math.Abs(c.B)); !(turns <= maxTurns) {
@@ -166,7 +166,7 @@ func (s *Chirps) Reach() (head, tail int64) {
 	if s == nil {
 		return 0, 0
 	}
-	return s.before, s.after
+	return max(s.before, 0), max(s.after, 0)
 }
 
 // longestSweep returns the samples by which the DM sweeps the lowest channel.

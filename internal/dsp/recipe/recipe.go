@@ -124,8 +124,8 @@ func (r *Recipe) ResponseStream(stream int) int {
 type Result struct {
 	// Meta describes what is stored: y itself, or what is detected from it.
 	Meta signal.Meta
-	// In a trimmed profile, First may be negative and Samples more than Length.
-	// Each channel then uses only its own Frames, and methods take Recipe.Voltages.
+	// With a reference outside the band, First may lie beyond either end of y, which repeats. In a trimmed profile
+	// Samples may be more than Length too, and each channel uses only its own Frames. So methods take Recipe.Voltages.
 	First, Samples int64
 	// Chirps is nil if there is no DM. Fine channels have their own: see ChirpOf.
 	Chirps *Chirps
@@ -141,6 +141,7 @@ type Result struct {
 	// ragged is the input's clean samples if each channel keeps its own frames, and is otherwise empty.
 	ragged Range[int64]
 	kept   []Range[int64] // see tabulateFrames
+	moved  int64          // see Recipe.trims
 	// trial is the number of its DM among its pulsar's, if there are several pulsars.
 	trial int
 	// filtered says that Chirps have been applied already: see Channelling.

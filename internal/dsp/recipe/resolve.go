@@ -188,10 +188,10 @@ func (r *Recipe) fitEdges() error {
 	for i := range r.Results {
 		result := &r.Results[i]
 		ends := result.ends().with(shared)
-		head, tail := max(ends.mostHead, 0), max(ends.mostTail, 0)
+		head, tail, moved := r.trims(ends)
 		sweep := head + tail
 		if r.Args.Edges == Trim && r.Args.Output == signal.Profile && r.Args.Definition > FirstDefinition && result.Chirps != nil {
-			head, tail, sweep, result.ragged = ends.leastHead, ends.leastTail, ends.sweep, clean
+			head, tail, moved, sweep, result.ragged = ends.leastHead, ends.leastTail, 0, ends.sweep, clean
 		}
 		switch {
 		case r.Args.Edges == Wrap:
@@ -205,7 +205,8 @@ func (r *Recipe) fitEdges() error {
 		case sweep >= usable:
 			return r.sweepError(i, sweep, "no sample would be clean; use a longer recording or a smaller DM, or keep polluted samples with --edges pad")
 		}
-		if err := r.keep(result, clean.From+head, clean.To-tail); err != nil {
+		result.moved = moved
+		if err := r.keep(result, moved+clean.From+head, moved+clean.To-tail); err != nil {
 			return err
 		}
 	}
@@ -254,7 +255,7 @@ func (r *Recipe) sweepError(result int, sweep int64, remedy string) error {
 	if r.Args.Timed() {
 		return errs.Invalid.Errorf("at DM %g the sweep is %.4g s, and the signal has only %.4g s of the selected stretch and its sweep: %s", dm, float64(sweep)/r.Input.Rate, float64(r.Input.Samples)/r.Input.Rate, remedy)
 	}
-	if r.Args.Reference != Band && r.Args.Reference != Channel {
+	if r.Args.Reference != Band && r.Args.Reference != Channel && (!r.movesStart() || len(r.Args.AxisDMs) > 0) {
 		remedy += "; the sweep runs to the reference frequency, so one inside the band is shortest"
 	}
 	in := r.Input

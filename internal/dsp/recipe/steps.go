@@ -2,6 +2,7 @@ package recipe
 
 import (
 	"math"
+	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 )
@@ -13,7 +14,8 @@ import (
 // and Channelling does the rest. Otherwise voltage 0 of each channel is the first of
 // its Frames, and those after its last are to be ignored.
 func (r *Recipe) Voltages() *Recipe {
-	if first := &r.Results[0]; r.whole != nil || first.frame() == 1 && first.ragged.To == 0 && r.pulsars == nil {
+	moved := slices.ContainsFunc(r.Results, func(result Result) bool { return result.moved != 0 })
+	if first := &r.Results[0]; r.whole != nil || first.frame() == 1 && first.ragged.To == 0 && r.pulsars == nil && !moved {
 		return r
 	}
 	type key struct{}
@@ -40,12 +42,16 @@ func (r *Recipe) voltages() *Recipe {
 	return v.remembering()
 }
 
-// staggered returns the result with each channel moved to begin at its own first frame.
+// staggered returns the result with each channel moved to begin at its own first frame, which lies within the transform.
 func (r *Result) staggered() Result {
-	if r.ragged.To == 0 {
+	if r.ragged.To == 0 && r.moved == 0 {
 		return *r
 	}
 	chirps := *r.Chirps
+	if r.ragged.To == 0 {
+		chirps.shift = func(_ int, own int64) int64 { return own + r.moved }
+		return Result{Meta: r.Meta, Detection: r.Detection, Chirps: &chirps, First: r.First - r.moved, Samples: r.Samples}
+	}
 	s := Result{Meta: r.Meta, Detection: r.Detection, Chirps: &chirps, First: math.MaxInt64}
 	moved := func(channel int, own int64) int64 {
 		if kept := r.kept[channel]; kept.From < kept.To {

@@ -45,7 +45,10 @@ func (s Selection) asked(m signal.Meta) (Range[float64], error) {
 
 // Samples returns the samples [from, to) of a signal that lie in the selected
 // stretch. Of a profile, they are the sub-integrations that it touches.
-func (s Selection) Samples(m signal.Meta) (from, to int64, err error) {
+func (s Selection) Samples(m signal.Meta) (from, to int64, err error) { return s.movedSamples(m, 0) }
+
+// movedSamples is Samples for a signal whose samples are timed later by some of them. From still counts from its start.
+func (s Selection) movedSamples(m signal.Meta, moved float64) (from, to int64, err error) {
 	if !s.Timed() {
 		return 0, m.Samples, nil
 	}
@@ -53,8 +56,15 @@ func (s Selection) Samples(m signal.Meta) (from, to int64, err error) {
 	if err != nil {
 		return 0, 0, err
 	}
-	first, end := max(asked.From, 0), min(asked.To, float64(m.Samples))
-	if !(first < end) {
+	if s.From == "" {
+		asked.To += moved
+	}
+	first, end := max(asked.From-moved, 0), min(asked.To-moved, float64(m.Samples))
+	switch {
+	case first < end:
+	case moved != 0:
+		return 0, 0, errs.Invalid.Errorf("at the reference frequency the signal runs from %.9g to %.9g s after its first sample, and the stretch that begins at %.9g s is outside that: change --from or --reference", moved/m.Rate, (moved+float64(m.Samples))/m.Rate, asked.From/m.Rate)
+	default:
 		return 0, 0, errs.Invalid.Errorf("the signal lasts %.9g s from %s, and the stretch that begins %.9g s after that is outside it: change --from", float64(m.Samples)/m.Rate, m.Start, asked.From/m.Rate)
 	}
 	bins := int64(1)
@@ -248,11 +258,12 @@ func (r *Recipe) selectTime() error {
 	if !r.Args.Timed() {
 		return nil
 	}
-	from, to, err := r.Args.Samples(r.Input)
+	e, err := r.endsAt(slices.Concat(r.Args.DMs[:min(1, len(r.Args.DMs))], r.Args.AxisDMs))
 	if err != nil {
 		return err
 	}
-	e, err := r.endsAt(slices.Concat(r.Args.DMs[:min(1, len(r.Args.DMs))], r.Args.AxisDMs))
+	head, tail, moved := r.trims(e)
+	from, to, err := r.Args.movedSamples(r.Input, float64(r.Step()*moved))
 	if err != nil {
 		return err
 	}
@@ -263,10 +274,10 @@ func (r *Recipe) selectTime() error {
 		unit = 4
 	}
 	from, to = from/step, from/step+(to-from+step-1)/step
-	first := max(0, step*(from-max(e.mostHead, 0))) / unit * unit
-	end := min((step*(to+max(e.mostTail, 0))+unit-1)/unit*unit, r.Input.Samples)
+	first := max(0, step*(from-head)) / unit * unit
+	end := min((step*(to+tail)+unit-1)/unit*unit, r.Input.Samples)
 	r.View.cut(first, end)
-	r.Input, r.stretch = r.View.Meta, [2]int64{from - first/step, to - first/step}
+	r.Input, r.stretch = r.View.Meta, [2]int64{moved + from - first/step, moved + to - first/step}
 	return nil
 }
 

@@ -140,7 +140,7 @@ func (j *job) runStream(ctx context.Context, stream int, out sink) error {
 	}
 	defer y.close()
 	return j.chunks(ctx, j.result.Samples, 1, func(ctx context.Context, from int64, values []complex128) error {
-		if err := y.read(ctx, j.result.First+from, values); err != nil {
+		if err := periodic(y.read, y.n, j.result.First)(ctx, from, values); err != nil {
 			return err
 		}
 		if !j.result.Meta.Coding.Complex {

@@ -139,8 +139,8 @@ func delayedGaps(ctx context.Context, r *recipe.Recipe, res *recipe.Result, box 
 		return nil, err
 	}
 	delays, keepsSweeps := r.GapDelays(), r.KeepsSweeps(res)
-	before, after := done.Reach()
-	head, tail := res.Chirps.Reach()
+	before, after := r.Touched(done)
+	head, tail := r.Touched(res.Chirps)
 	early, late := tail-delays.Least, head+delays.Most
 	near := box
 	near.From, near.To = box.From-late, box.To+early

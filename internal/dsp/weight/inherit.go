@@ -98,7 +98,7 @@ func movedGaps(ctx context.Context, r *recipe.Recipe, res *recipe.Result, box si
 		default:
 			// It arose after an earlier dedispersion, so the result's DM doesn't give its
 			// sweep. It grows to hold every sample that it touches.
-			head, tail := res.Chirps.Reach()
+			head, tail := r.Touched(res.Chirps)
 			g.From, g.To = g.From-tail, g.To+head
 		}
 	}
