@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/astro/plot"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/detect"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/view"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/weight"
@@ -64,7 +65,11 @@ func bandOf(c *client.Client, info client.SignalInfo, band string) (plot.Signal,
 	if err != nil {
 		return plot.Signal{}, err
 	}
-	s := plot.Signal{Meta: v.Meta, Name: info.Ref().String(), To: v.Meta.Samples, Read: view.NewReader(v, c.Reader(info.Signal))}
+	read := c.Reader(info.Signal)
+	if v.Narrowing != nil { // a part of a channel is floats, whose levels can't be set later
+		read = detect.ReaderOfPower(read, info.Meta)
+	}
+	s := plot.Signal{Meta: v.Meta, Name: info.Ref().String(), To: v.Meta.Samples, Read: view.NewReader(v, read)}
 	if info.HasGaps {
 		viewed := v.Gaps(c.GapReader(info.Signal))
 		s.Gaps = func(ctx context.Context, box signal.Box) ([]signal.Gap, error) {

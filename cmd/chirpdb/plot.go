@@ -17,6 +17,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/astro/plot"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/detect"
 )
 
 type plotOptions struct {
@@ -189,7 +190,7 @@ func (o *plotOptions) drawSignal(ctx context.Context, c *client.Client, name str
 	if err != nil {
 		return nil, err
 	}
-	s.Unzoomed = o.unzoomed
+	s.Unzoomed, s.Read = o.unzoomed, detect.ReaderOfPower(s.Read, s.Meta)
 	usual := map[signal.Kind]string{client.Profile: "profile", client.Spectrum: "spectrum"}[s.Kind]
 	madeByDedispersion := info.Made != nil && len(info.Made.Request.DMs) > 0
 	if s.Kind == client.Voltage && madeByDedispersion {
@@ -228,6 +229,7 @@ func (o *plotOptions) drawSignal(ctx context.Context, c *client.Client, name str
 		if err != nil {
 			return nil, err
 		}
+		before.Read = detect.ReaderOfPower(before.Read, before.Meta)
 		return plot.Pulse(ctx, before, s)
 	}
 	return nil, errs.Invalid.Errorf("there is no plot %q; give --kind pulse, waterfall, profile, spectrum or dm", o.kind)

@@ -12,3 +12,4 @@
 - **Wrong guess.** That 1% of the sweep was slight. A fine channel's own sweep is far shorter, as [`--rm` showed](rm-halved-power-beside-gaps.md).
 - **Tests.** `TestAResponsesDelaysAreMeasured`, `TestAGapThatAResponseDelaysGivesNoWrongWeights`, `TestAPlainDelayMovesAGapAndLosesNothing` and `test_moved_gaps.py`.
 - **What a tester found in this fix.** A delay moved padded ends too, so such a detection is now refused once the delays are known. And an earlier result's own results escaped, so the check follows their inputs. An export or a Python copy of an earlier result still lists the old gaps: to refuse those would lock its samples in.
+- **Copies of an earlier result.** To give them the right gaps, each client would have to read the response, which may be gone. So the gaps are refused and the samples are not. Python's copy and the list of gaps fail with the cause, and an exported `.npy` has the samples, a note, and a mark for which `ingest` refuses it. `verify` still reads the gaps as stored. A copy that was made before can't be told from a recording.

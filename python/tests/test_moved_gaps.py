@@ -55,10 +55,21 @@ def test_padded_ends_are_not_weighed_through_a_delay(db, noise, name):
 
 def test_one_by_a_real_response_keeps_its_weights(cluster, db, noise, name):
     late = delayed(cluster, db, noise, name, np.ones(SAMPLES, np.float32), "--definition", "3")
-    assert np.flatnonzero(late.weights[:] == 0).tolist() == list(range(5000, 6000))
+    for signal in late, db.ingest(f"{name}.copy", late):
+        assert np.flatnonzero(signal.weights[:] == 0).tolist() == list(range(5000, 6000))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A copy of an earlier filter's result has misplaced gaps")
-def test_a_copy_of_an_earlier_definitions_result_has_no_weight_where_it_is_empty(cluster, db, noise, name):
+def test_no_copy_of_an_earlier_definitions_result_takes_its_misplaced_gaps(cluster, db, noise, name, tmp_path):
     late = delayed(cluster, db, noise, name, delay(1024), "--definition", "3")
-    assert not db.ingest(f"{name}.copy", late).weights[6024:7024].any()
+    assert "can't be ingested again" in cluster.run("export", late.ref, "-o", tmp_path / "late.npy")["note"]
+    assert np.array_equal(np.load(tmp_path / "late.npy"), late[:])
+    for refused in (
+        lambda: db.ingest(f"{name}.copy", late),
+        lambda: db.ingest(f"{name}.copy", 2 * np.array(late[:]), like=late),
+        late.gaps,
+    ):
+        with pytest.raises(chirpdb.Error, match="run the filter again"):
+            refused()
+    with pytest.raises(AssertionError, match="run the filter again"):
+        cluster.run("ingest", f"{name}.copy", tmp_path / "late.npy")
+    assert len(db.ingest(f"{name}.copy", np.array(late[:]))) == SAMPLES

@@ -14,7 +14,9 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/detect"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/polyco"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 )
 
 // dadaOutput writes voltages as 8-bit or float DADA.
@@ -31,6 +33,10 @@ func dadaOutput(_ context.Context, e *exporting) (output, error) {
 			return output{}, errs.Invalid.Errorf("each channel of this signal holds its mirror image too, as real samples do once they are filtered without a DM, and DADA can't say so; filter with --dm, or export to .npy")
 		}
 		m.FreqMHz, m.BWMHz = m.FreqMHz-m.BWMHz/2, 2*m.BWMHz // complex samples are centred on frequency 0
+	}
+	if recipe.HasFixedLevels(e.whole) { // no reader of floats would know to set them
+		e.Read = detect.ReaderOfPower(e.Read, e.whole)
+		e.note("the 2-bit samples have levels that follow their power, so that bursts keep their fluence; .npy and `chirpdb dump` keep the recorded ones")
 	}
 	var text strings.Builder
 	if e.InSeries {

@@ -36,6 +36,10 @@ type description struct {
 	LacksBins bool `json:"lacks_bins,omitempty"`
 	// MidTurn marks a part of a profile whose first bin would be taken for phase 0, and is not.
 	MidTurn bool `json:"mid_turn,omitempty"`
+	// LacksGaps marks voltages whose gaps have no known place.
+	LacksGaps bool `json:"lacks_gaps,omitempty"`
+	// Levels are those of 2-bit voltages, which are stored as such again.
+	Levels []float32 `json:"levels,omitempty"`
 	// Project, PublicFrom and Cluster are as in api.Signal's ExportedHeader.
 	Project    string `json:"project,omitempty"`
 	PublicFrom string `json:"public_from,omitempty"`
@@ -71,8 +75,11 @@ func headerForNPY(header map[string]string) (kept map[string]string, left []stri
 	return kept, left
 }
 
-func describeNPY(m signal.Meta, header map[string]string, weighted, keepsWeights, lacksBins, midTurn bool) (string, error) {
-	text, err := json.Marshal(description{m.Kind, m.FreqMHz, m.BWMHz, m.Rate, m.Start, m.Dedispersed, m.Bins, m.Folded, weighted, keepsWeights, lacksBins, midTurn, m.Header[api.ProjectKey], m.Header[api.PublicFromKey], m.Header[api.ClusterKey], header})
+// describeNPY completes a description from a signal's own.
+func describeNPY(m signal.Meta, d description) (string, error) {
+	d.Kind, d.FreqMHz, d.BWMHz, d.Rate, d.Start, d.Dedispersed, d.Bins, d.Folded = m.Kind, m.FreqMHz, m.BWMHz, m.Rate, m.Start, m.Dedispersed, m.Bins, m.Folded
+	d.Project, d.PublicFrom, d.Cluster = m.Header[api.ProjectKey], m.Header[api.PublicFromKey], m.Header[api.ClusterKey]
+	text, err := json.Marshal(d)
 	return npyComment + string(text), err
 }
 
@@ -103,6 +110,9 @@ func (n *npyReader) readDescription(header []byte) error {
 	if d.LacksWeights {
 		return n.errorf(lacksWeights)
 	}
+	if d.LacksGaps {
+		return n.errorf("an earlier definition's filter moved this signal's gaps to places that are not known; run the filter again, and export that")
+	}
 	if d.LacksBins {
 		return n.errorf("this is a part of a spectrum, whose bins would get the wrong frequencies; export all of it")
 	}
@@ -110,7 +120,7 @@ func (n *npyReader) readDescription(header []byte) error {
 		return n.errorf("this part of a profile begins in mid-turn, so its bins would get the wrong phases; export it with --from, or a multiple of %d for --start", d.Bins)
 	}
 	m := n.meta
-	n.weighted = d.Weighted
+	n.weighted, n.levels = d.Weighted, d.Levels
 	m.Kind, m.FreqMHz, m.BWMHz, m.Rate, m.Start, m.Dedispersed, m.Bins = d.Kind, d.FreqMHz, d.BWMHz, d.Rate, d.Start, d.Dedispersed, d.Bins
 	if m.Folded, m.Header = d.Folded, d.Header; d.Project != "" {
 		m.Header = map[string]string{api.ProjectKey: d.Project, api.PublicFromKey: d.PublicFrom}

@@ -65,7 +65,9 @@ type exporting struct {
 	filled filling
 	// unfilled is Read as it was before its gaps were filled.
 	unfilled Source
-	notes    []string
+	// lacksGaps is as in description.
+	lacksGaps bool
+	notes     []string
 }
 
 func (e *exporting) note(format string, args ...any) {

@@ -3,9 +3,11 @@ package format
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/weight"
 )
@@ -30,6 +32,15 @@ func (e *exporting) writeFilled(ctx context.Context, w writer) error {
 // writeNPY lists the gaps after the array. It writes the weights of detected power to
 // a file of their own, in the samples' shape.
 func (e *exporting) writeNPY(ctx context.Context, w writer) (err error) {
+	// Gaps whose weights are refused are misplaced. The samples are sound, and must not be locked in.
+	if e.Meta.Kind == signal.Voltage && e.Weights != nil {
+		if err := e.weights(ctx, signal.Box{Streams: 1, To: 1}, make([]float32, 1)); errors.Is(err, errs.Invalid) {
+			e.note("the array lacks its gaps, so it can't be ingested again: %v", err)
+			e.lacksGaps, e.Gaps = true, nil
+		} else if err != nil {
+			return err
+		}
+	}
 	if e.filled.gaps, err = weight.GapsOfCopy(ctx, e.whole, e.From, e.To, e.Gaps, e.Weights); err != nil {
 		return err
 	}

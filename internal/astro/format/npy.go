@@ -16,6 +16,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 )
 
 const npyMagic = "\x93NUMPY"
@@ -68,6 +69,7 @@ type npyReader struct {
 	double      bool         // its values are float64
 	tiny, large atomic.Bool  // it has values other than 0 below float32's range, and within it
 	weighted    bool         // as in description
+	levels      []float32    // likewise
 	gaps        []signal.Gap // that an export listed after the array
 }
 
@@ -94,6 +96,11 @@ func openNPY(r *Recording) (sampleReader, error) {
 		}
 	}
 	m.Kind, m.Coding = cmp.Or(signal.Kind(o.Kind), m.Kind, signal.Voltage), n.coding
+	if n.levels != nil {
+		if m.Coding.Bits, m.Coding.Levels = 2, n.levels; len(n.levels) != 4 || n.coding.Bits != 32 || n.fortran {
+			return nil, n.errorf("the array is not the 2-bit samples that its description says; export the signal again, or save the array with numpy.save")
+		}
+	}
 	if o.Kind != "" && m.Kind != signal.Voltage && m.Kind != signal.Spectrum {
 		return nil, errs.Invalid.Errorf("--kind is %q, but must be voltage or spectrum", o.Kind)
 	}
@@ -236,7 +243,11 @@ func (n *npyReader) fill(b *batch) error {
 	b.gaps = signal.ClipGaps(nil, n.gaps, exported.GapBounds(b.from, b.to))
 	if !n.fortran {
 		n.release(n.headerSize + b.from*n.stepBytes())
-		if err := byChannel(*n.meta).fill(b, 0, b.to, n.readCoded); err != nil || b.to < n.length {
+		read := n.readCoded
+		if n.levels != nil {
+			read = n.readTwoBits
+		}
+		if err := byChannel(*n.meta).fill(b, 0, b.to, read); err != nil || b.to < n.length {
 			return err
 		}
 		return n.refuseIfAllTiny()
@@ -274,6 +285,26 @@ func (n *npyReader) readCoded(dst []byte, offset int64) error {
 	return nil
 }
 
+// readTwoBits is readCoded for floats that stand for 2-bit codes. Zeros lie in gaps, where any code will do.
+func (n *npyReader) readTwoBits(dst []byte, offset int64) error {
+	const inByte = 4
+	all := n.length * n.coding.Values() * int64(n.meta.Streams())
+	floats := memory.Get(4 * int(min(inByte*int64(len(dst)), all-inByte*offset)))
+	defer floats.Release()
+	if err := n.readCoded(floats.Bytes, 4*inByte*offset); err != nil {
+		return err
+	}
+	clear(dst)
+	for i, v := range signal.As[float32](floats.Bytes) {
+		code := slices.Index(n.levels, v)
+		if code < 0 && (v != 0 || len(n.gaps) == 0 && !n.pipe) {
+			return n.errorf("the array has the value %g, which is none of the 2-bit levels that it was exported with; if you changed it, save it with numpy.save", v)
+		}
+		dst[i/inByte] |= byte(max(code, 0)) << (i % inByte * 2)
+	}
+	return nil
+}
+
 // npyOutput writes decoded samples with shape (time, channel, polarisation).
 func npyOutput(_ context.Context, e *exporting) (output, error) {
 	m := e.Meta
@@ -294,7 +325,12 @@ func npyOutput(_ context.Context, e *exporting) (output, error) {
 	if len(left) > 0 {
 		e.note("NumPy has no room for the header's %d longest keys, such as %.40s; a dump keeps them", len(left), left[0])
 	}
-	comment, err := describeNPY(m, keys, m.Kind.Detected() && e.Weights != nil, e.KeepsWeights, lacksBins, midTurn)
+	d := description{Header: keys, Weighted: m.Kind.Detected() && e.Weights != nil, LacksWeights: e.KeepsWeights, LacksBins: lacksBins, MidTurn: midTurn, LacksGaps: e.lacksGaps}
+	if recipe.HasFixedLevels(e.whole) {
+		d.Levels = e.whole.Coding.Levels
+		e.note("the 2-bit samples are as recorded, at fixed levels, which flatten a bright burst; `chirpdb ingest` of this file keeps its fluence, as does an export to .dada")
+	}
+	comment, err := describeNPY(m, d)
 	if err != nil {
 		return output{}, err
 	}

@@ -23,7 +23,7 @@ func (in recording) withBurst(dm, sample float64) recording {
 	for k := range bins {
 		u := float64(k)/float64(n) - float64(2*k/n)
 		f := 400 - u // the band is inverted
-		bins[k] = cmplx.Rect(1000/float64(n), 2*math.Pi*(-1e6*recipe.DispersionConstant*dm*f*math.Pow(1.0/400-1/f, 2)-u*sample))
+		bins[k] = cmplx.Rect(1000/float64(n), 2*math.Pi*(-1e6*recipe.DispersionConstant*dm*f*(1.0/400-1/f)*(1.0/400-1/f)-u*sample))
 	}
 	for i, v := range fourier.NewCmplxFFT(n).Sequence(nil, bins) {
 		x[i] += complex64(v)

@@ -9,8 +9,8 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/weight"
 )
 
-// Input returns an Env that reads the signal as detection defines it: 2-bit
-// samples have levels that follow their power, and a gap in one polarisation is
+// Input returns an Env that reads the signal as a job defines it: 2-bit samples
+// have levels that follow their power, and for detection a gap in one polarisation is
 // blank in both. A method gives it to every task, so its self-check sees the same
 // samples. For a job that needs neither, it returns env itself.
 func Input(r *recipe.Recipe, env flow.Env) flow.Env {

@@ -19,7 +19,6 @@ const levelBlock = recipe.LevelBlock
 // FollowingPower returns an Env that reads a 2-bit signal with levels that follow its power.
 func FollowingPower(env flow.Env, input signal.Meta) flow.Env { return twoBitEnv{env, input} }
 
-// twoBitEnv reads 2-bit samples with the levels of Jenet and Anderson (1998).
 type twoBitEnv struct {
 	flow.Env
 	input signal.Meta
@@ -29,19 +28,40 @@ func (e twoBitEnv) Read(ctx context.Context, read flow.Read, dst []byte) error {
 	if read.Input != 0 {
 		return e.Env.Read(ctx, read, dst)
 	}
-	box, size := read.Box, e.input.Coding.Plain().Bytes(1)
+	fixed := func(ctx context.Context, box signal.Box, dst []byte) error {
+		return e.Env.Read(ctx, flow.Read{Box: box}, dst)
+	}
+	return readFollowing(ctx, fixed, e.input, read.Box, dst)
+}
+
+// Reader fills dst with a box of a signal, in its plain coding.
+type Reader = func(ctx context.Context, box signal.Box, dst []byte) error
+
+// ReaderOfPower returns a reader that gives 2-bit voltages levels that follow their power, and other samples as they are.
+func ReaderOfPower(read Reader, m signal.Meta) Reader {
+	if !recipe.HasFixedLevels(m) {
+		return read
+	}
+	return func(ctx context.Context, box signal.Box, dst []byte) error {
+		return readFollowing(ctx, read, m, box, dst)
+	}
+}
+
+// readFollowing reads 2-bit samples with the levels of Jenet and Anderson (1998).
+func readFollowing(ctx context.Context, fixed Reader, input signal.Meta, box signal.Box, dst []byte) error {
+	size := input.Coding.Plain().Bytes(1)
 	// The whole blocks within the box are done in place.
 	inner := box.Clip(span{0, box.From}.cover(levelBlock).to*levelBlock, box.To/levelBlock*levelBlock)
-	if box.To == e.input.Samples {
+	if box.To == input.Samples {
 		inner.To = max(inner.From, box.To)
 	}
 	rest := []signal.Box{box}
 	if box.Stride == 0 && inner.Len() > 0 {
-		if err := e.Env.Read(ctx, read, dst); err != nil {
+		if err := fixed(ctx, box, dst); err != nil {
 			return err
 		}
 		for row := range int64(box.Streams) {
-			FollowPower(signal.As[float32](dst[(row*box.Len()+inner.From-box.From)*size:][:inner.Len()*size]), e.input.Coding)
+			FollowPower(signal.As[float32](dst[(row*box.Len()+inner.From-box.From)*size:][:inner.Len()*size]), input.Coding)
 		}
 		rest = []signal.Box{box.Clip(box.From, inner.From), box.Clip(inner.To, box.To)}
 	}
@@ -50,9 +70,9 @@ func (e twoBitEnv) Read(ctx context.Context, read flow.Read, dst []byte) error {
 			continue
 		}
 		blocks := span{part.From, part.To}.cover(levelBlock)
-		whole := signal.Box{Stream: box.Stream, Streams: box.Streams, From: blocks.from * levelBlock, To: min(blocks.to*levelBlock, e.input.Samples)}
-		rows := memory.Get(int(e.input.Coding.Plain().BoxBytes(whole)))
-		err := e.Read(ctx, flow.Read{Box: whole}, rows.Bytes)
+		whole := signal.Box{Stream: box.Stream, Streams: box.Streams, From: blocks.from * levelBlock, To: min(blocks.to*levelBlock, input.Samples)}
+		rows := memory.Get(int(input.Coding.Plain().BoxBytes(whole)))
+		err := readFollowing(ctx, fixed, input, whole, rows.Bytes)
 		signal.Copy(dst, box, rows.Bytes, whole, size)
 		if rows.Release(); err != nil {
 			return err

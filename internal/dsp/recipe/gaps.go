@@ -121,9 +121,13 @@ const LevelBlock = 512
 // FollowsPower reports whether the job gives the 2-bit samples of Input levels that
 // follow their power. A Narrowing says so for the samples that it reads.
 func (r *Recipe) FollowsPower() bool {
-	c := r.Input.Coding
-	return r.StoresWeights() && c.Bits == 2 && len(c.Levels) == 4 &&
-		c.Levels[0] == -c.Levels[3] && c.Levels[1] == -c.Levels[2] && c.Levels[0]*c.Levels[0] != c.Levels[1]*c.Levels[1] && c.Levels[0]*c.Levels[1] != 0
+	return (r.StoresWeights() || r.Args.Definition >= faithfulDefinition) && HasFixedLevels(r.Input)
+}
+
+// HasFixedLevels reports whether a signal is voltages of 2 bits, in two low states and two high ones.
+func HasFixedLevels(m signal.Meta) bool {
+	l := m.Coding.Levels
+	return m.Kind == signal.Voltage && m.Coding.Bits == 2 && len(l) == 4 && l[0] == -l[3] && l[1] == -l[2] && l[0]*l[0] != l[1]*l[1] && l[0]*l[1] != 0
 }
 
 // InputSamples returns the length of the input in the transform's samples.

@@ -171,8 +171,12 @@ func TestResolveAnything(t *testing.T) {
 		}
 		accepted++
 		for _, result := range r.Results {
-			// Only a trimmed profile may begin before its input, or last longer.
-			outside := result.First < 0 || result.First+result.Samples > r.Length
+			// Only a trimmed profile may begin before its input, or last longer, unless the reference moves it.
+			first := result.First
+			if args.Reference == "1e9" {
+				first -= result.moved
+			}
+			outside := first < 0 || first+result.Samples > r.Length
 			if m := result.Meta; outside && (m.Kind != signal.Profile || r.Args.Edges != Trim) || result.Samples < 1 || m.Samples < 1 || !positive(m.Rate) {
 				t.Fatalf("%+v on %+v gave %+v", args, in, result)
 			}

@@ -15,6 +15,12 @@ const gapsAtOnce = 1 << 15
 // It cuts the list only at times that no gap touches. Where one gap spans very many others, it waits for a turn to hold them all.
 func (snap *Snapshot) ListGaps(ctx context.Context, box signal.Box, apart bool) iter.Seq2[[]signal.Gap, error] {
 	return func(yield func([]signal.Gap, error) bool) {
+		if apart { // that is for users, and the list as stored is for verify
+			if err := snap.CheckGapsPlaced(ctx); err != nil {
+				yield(nil, err)
+				return
+			}
+		}
 		for rest := box; rest.From < rest.To; {
 			gaps, next, err := snap.firstGaps(ctx, rest, apart)
 			if rest.From = next; !yield(gaps, err) || err != nil {

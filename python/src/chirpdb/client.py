@@ -18,7 +18,7 @@ from . import errors
 from .amend import Amendment, amend_request
 from .cluster import BRIEF, LASTING, Cluster, RetryLimits, with_query
 from .command import run_command
-from .copies import inherit
+from .copies import at_two_bits, inherit
 from .dump import File, LoadOptions, dump, load
 from .find import Where, where_query
 from .ingest import (
@@ -335,9 +335,9 @@ class Client:
     ) -> Signal:
         """Store an array of (time), (time, channel) or (time, channel, pol).
 
-        int8 and int16 are kept as they are, and other types become float32 or complex64. A fourth axis of 2 holds
-        real and imaginary parts. After a failure, the same call sends only what is missing. With `append`, the
-        samples follow those of the latest version, in a new one.
+        int8, int16 and unchanged 2-bit samples are kept as they are, and others become float32 or complex64. A fourth
+        axis of 2 holds real and imaginary parts. After a failure, the same call sends only what is missing.
+        With `append`, the samples follow those of the latest version, in a new one.
 
         The kind, band, rate, start, header, DM, gaps and weights are by default those of `like`, or of `data` if
         that is a Signal or the array fetched from one. A part of such an array keeps only the DM and RM removed.
@@ -382,6 +382,8 @@ class Client:
             described["folded_seconds"] = model.info["folded_seconds"]
         kind = options.get("kind") or described.get("kind", "voltage")
         inherit(source, data, origin, model, kind, options.get("start"))
+        if (coded := appended_to if append else traced) is not None and kind == "voltage":
+            source = at_two_bits(source, coded.info["coding"])
         with reporter(f"ingest {name}", progress) as report:
             request = request_for(name, source, described, options) | privacy | {"append": append}
             return Signal(self._cluster, ingest(self._cluster, request, source, report))

@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from . import errors, units
-from .ingest import Source
+from .ingest import CHUNK_BYTES, Source
 from .origin import Origin, places_in_origin
 from .signal import Signal
 
@@ -44,7 +44,17 @@ def _inherit_all(source: Source, model: Signal, kind: str) -> None:
                 f"{model.ref} is the spectrum of power with weights, which an array lacks: copy it with dump and "
                 "load, or store np.array(samples) with no like, which has no gaps"
             )
+        if listed and model.kind == "voltage":
+            _check_gaps_placed(model)
         source.gaps = [gap | {"inherited": True} for gap in listed]  # which keeps the values in them
+
+
+def _check_gaps_placed(model: Signal) -> None:
+    """Refuse to copy gaps whose own weights the cluster refuses."""
+    try:
+        model.weights[0, 0, 0]
+    except errors.Invalid as cause:
+        raise errors.Invalid(f"{cause}. To store all as valid, give np.array(signal[:]) with no like") from cause
 
 
 def _inherit_part(source: Source, whole: Signal, samples: NDArray[Any], channels: NDArray[Any]) -> None:
@@ -95,3 +105,49 @@ def _gaps_where_zero(weights: NDArray[Any], npol: int) -> list[dict[str, Any]]:
             latest[start, stop] = {"stream": stream, "streams": npol, "from": start, "to": stop, "inherited": True}
             gaps.append(latest[start, stop])
     return gaps
+
+
+class _TwoBits(Source):
+    """An array whose values are the four levels of a 2-bit recording, or zero in its gaps."""
+
+    def __init__(self, plain: Source, coding: dict[str, Any]) -> None:
+        vars(self).update(vars(plain))
+        self.coding = coding
+        self._levels = np.array(coding["levels"], np.float32)
+        self._valid = np.empty((self.samples, self.nchan * self.npol), bool)
+
+    def _values(self, start: int, stop: int) -> NDArray[Any]:
+        """Return the real values by stream, time and part."""
+        return np.frombuffer(super().rows(start, stop), "<f4").reshape(self.nchan * self.npol, stop - start, -1)
+
+    def fits(self) -> bool:
+        """Say whether the array is such, and if so take its gaps from its zeros."""
+        step = max(1, CHUNK_BYTES // self.step_bytes)
+        for start in range(0, self.samples, step):
+            values = self._values(start, min(start + step, self.samples))
+            valid = np.isin(values, self._levels).all(axis=2)
+            if values[~valid].any():
+                return False
+            self._valid[start : start + step] = valid.T
+        self.gaps = [gap | {"inherited": False} for gap in _gaps_where_zero(self._valid, 1)]
+        return True
+
+    def lacks(self, start: int, stop: int, stream: int) -> bool:
+        return not self._valid[start:stop, stream].any()
+
+    def rows(self, start: int, stop: int) -> memoryview:
+        values = self._values(start, stop).reshape(self.nchan * self.npol, -1)
+        bits = np.stack([np.isin(values, self._levels[[bit, 3]]) for bit in (1, 2)], axis=2)
+        return np.packbits(bits.reshape(len(values), -1), axis=1, bitorder="little").data.cast("B")
+
+
+def at_two_bits(source: Source, coding: dict[str, Any]) -> Source:
+    """Return a source in some coding, if that has 2 bits and holds it exactly. Jobs then keep its bursts' fluence."""
+    if (
+        coding["bits"] != 2
+        or 0 in coding.get("levels", [0])
+        or source.coding != {"bits": 32, "complex": coding["complex"]}
+    ):
+        return source
+    packed = _TwoBits(source, coding)
+    return packed if packed.fits() else source

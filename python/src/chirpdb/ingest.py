@@ -83,6 +83,10 @@ class Source:
         clipped = (gap | {"from": max(gap["from"], low), "to": min(gap["to"], high)} for gap in self.gaps)
         return [gap for gap in clipped if gap["from"] < gap["to"]]
 
+    def lacks(self, start: int, stop: int, stream: int) -> bool:  # noqa: ARG002
+        """Say whether some samples lie in a gap of the array's own that is not inherited."""
+        return False
+
     def most_batch_samples(self) -> int:
         """Return the longest batches that have room for their gaps, which must be too many for one."""
         ends = np.clip([(gap["from"], gap["to"] - 1) for gap in self.gaps], 0, self.samples - 1)
@@ -284,14 +288,15 @@ def _restore(cluster: Cluster, source: Source, begun: dict[str, Any]) -> dict[st
             f"{said} was closed after {end} samples of this array, which has more: "
             "to store them all, choose another name"
         )
-    _check_no_holes(stored, begun.get("base", 0), source.samples)
+    _check_no_holes(stored, begun.get("base", 0), source)
     return stored.info
 
 
-def _check_no_holes(stored: Signal, base: int, samples: int) -> None:
+def _check_no_holes(stored: Signal, base: int, source: Source) -> None:
     """Refuse a signal that has a source's fingerprint, but was closed without some of its batches."""
     for gap in stored._gaps() if stored.info.get("has_gaps") else ():
-        if not gap.get("inherited") and gap["from"] < base + samples and gap["to"] > base:  # an array's own all are
+        start, stop = max(gap["from"] - base, 0), min(gap["to"] - base, source.samples)
+        if not gap.get("inherited") and start < stop and not source.lacks(start, stop, gap["stream"]):
             raise errors.Exists(
                 f"{stored.ref} was closed with a gap in place of samples {gap['from']} to {gap['to']}: "
                 "drop it and ingest the array again, or choose another name"

@@ -1,0 +1,81 @@
+"""A burst in a 2-bit recording keeps its fluence in every product, and the recorded bits stay as they are."""
+
+import numpy as np
+import pytest
+from conftest import BINARY
+
+import chirpdb
+
+SAMPLES, BURST, RISE = 1 << 16, slice(30_720, 34_816), 9
+LEVELS = np.float32([-3.316505, -1, 1, 3.316505])
+
+
+@pytest.fixture(autouse=True)
+def command(monkeypatch):
+    monkeypatch.setenv("CHIRPDB_COMMAND", str(BINARY))
+
+
+@pytest.fixture(scope="module")
+def recording(cluster, db, tmp_path_factory):
+    """Noise whose power is RISE times as great in a burst."""
+    values = np.random.default_rng(1).standard_normal((SAMPLES, 2, 2))
+    values[BURST] *= np.sqrt(RISE)
+    codes = np.digitize(values, [-0.9674, 0, 0.9674])
+    keys = {"HDR_VERSION": 1.0, "HDR_SIZE": 4096, "FREQ": 1400, "BW": 1, "NCHAN": 1, "NPOL": 2, "NDIM": 2, "NBIT": 2}
+    keys |= {"TSAMP": 1, "ORDER": "TFP", "UTC_START": "2026-04-18-06:00:00", "OBS_OFFSET": 0}
+    header = "".join(f"{key} {value}\n" for key, value in keys.items()).encode().ljust(4096, b"\0")
+    file = tmp_path_factory.mktemp("two_bits") / "raw.dada"
+    file.write_bytes(header + (codes.reshape(-1, 4) @ [64, 16, 4, 1]).astype("u1").tobytes())
+    cluster.run("ingest", "two_bits", file)
+    raw = db["two_bits"]
+    assert np.array_equal(raw[:].ravel().view("f4"), LEVELS[codes].ravel())
+    return raw
+
+
+def rise(db, signal):
+    """Return how many times the noise's power a signal has in the middle of the burst."""
+    power = db.dedisperse(signal, 0, output="filterbank", average=16).result
+    values = power[:].ravel()
+    first = float(power.start[17:-1])
+    sample = (first + np.arange(len(values)) / power.sample_rate_hz) * 1e6
+    return values[abs(sample - 32_768) < 1500].mean() / values[sample < 29_000].mean()
+
+
+def test_voltages_keep_the_fluence(cluster, db, recording):
+    for options in {}, {"method": "transpose"}, {"from_": 0.02, "duration": 0.02}, {"band": "1399.6:1400.1"}:
+        made = db.dedisperse(recording, 1, **options).result
+        cluster.run("verify", made.ref)
+        assert rise(db, made) == pytest.approx(RISE, rel=0.12)
+    assert rise(db, db.ifft(db.fft(recording).result).result) == pytest.approx(RISE, rel=0.12)
+    earlier = db.dedisperse(recording, 1, definition=4).result
+    cluster.run("verify", earlier.ref)
+    assert rise(db, earlier) < RISE / 3
+
+
+@pytest.mark.parametrize("file", ["part.dada", "part.npy"])
+@pytest.mark.parametrize("band", [None, "1399.6:1400.1"])
+def test_an_exported_stretch_keeps_the_fluence(db, recording, name, tmp_path, file, band):
+    db.export(recording, tmp_path / file, from_=0.020001, duration=0.019999, band=band)
+    assert rise(db, db.ingest_files(name, tmp_path / file)) == pytest.approx(RISE, rel=0.12)
+
+
+def test_copies_keep_the_recorded_bits_and_their_gaps(db, recording, name, tmp_path):
+    samples = np.array(recording[:])
+    samples[101:203, 0, 1] = 0
+    copy = db.ingest(name, samples, like=recording)
+    db.export(copy, tmp_path / "copy.npy")
+    assert np.array_equal(np.load(tmp_path / "copy.npy"), samples)
+    for signal in copy, db.ingest_files(f"{name}.file", tmp_path / "copy.npy"), db.ingest(f"{name}.again", copy):
+        assert signal.info["coding"] == recording.info["coding"]
+        assert np.array_equal(signal[:], samples)
+        assert np.array_equal(signal.weights[:] == 0, samples == 0)
+    longer = db.ingest(f"{name}.again", np.array(samples[:1001]), append=True)
+    assert np.array_equal(longer[SAMPLES:], samples[:1001])
+
+
+def test_changed_samples_are_not_rounded_to_two_bits(db, recording, name, tmp_path):
+    assert np.array_equal(db.ingest(name, 2 * recording[:], like=recording)[:], 2 * recording[:])
+    db.export(recording, tmp_path / "changed.npy")
+    np.load(tmp_path / "changed.npy", mmap_mode="r+")[7] = 2
+    with pytest.raises(chirpdb.Error, match="none of the 2-bit levels"):
+        db.ingest_files(f"{name}.file", tmp_path / "changed.npy")
