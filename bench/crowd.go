@@ -31,7 +31,10 @@ func Hogged(node int) bool { return node%10 == 7 }
 func NewCrowd(seed uint64, nodes int, log2s []int, recordings int, folds float64) *Script {
 	s, random := &Script{seed: seed, crowd: true}, rand.New(rand.NewPCG(seed, 0))
 	usual := slices.DeleteFunc(slices.Clone(log2s), func(log2 int) bool { return log2 > 30 })
-	least, most := float64(slices.Min(append(usual, 30))), float64(min(slices.Max(log2s), 30))
+	least, most := 30.0, 30.0
+	if len(usual) > 0 {
+		least, most = float64(slices.Min(usual)), float64(slices.Max(usual))
+	}
 	hogged := slices.DeleteFunc(random.Perm(nodes), func(node int) bool { return !Hogged(node) })
 	total := 0.0
 	for rank := range recordings {

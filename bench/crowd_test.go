@@ -45,6 +45,14 @@ func TestEverySeedBringsACrowdOfAboutTheSameWork(t *testing.T) {
 	}
 }
 
+func TestALargeRecordingLeavesTheOthersTheirSizes(t *testing.T) {
+	for _, r := range NewCrowd(1, 75, []int{24, 27, 33}, 12, 0.2).signals {
+		if r.Log2 < 24 || r.Log2 > 27 && r.Log2 != 33 {
+			t.Errorf("there is a recording of %v", r)
+		}
+	}
+}
+
 func TestStagesTellALateNodeFromTheRest(t *testing.T) {
 	var timeline []client.Span
 	for node := range 10 {
