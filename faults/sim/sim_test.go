@@ -137,11 +137,15 @@ func enumerate(t *testing.T, quiet Case, idle map[string]int) (cases []Case) {
 	return cases
 }
 
-func TestScenarios(t *testing.T) {
-	var part, parts uint64
+func ownShard(t *testing.T) (part, parts uint64) {
 	if _, err := fmt.Sscanf(*shard, "%d/%d", &part, &parts); err != nil {
 		t.Fatal(err)
 	}
+	return part, parts
+}
+
+func TestScenarios(t *testing.T) {
+	part, parts := ownShard(t)
 	choose, scenarios := sample, Scenarios()
 	if *most > 0 {
 		idle := run(t, Case{Scenario: "idle"}).Steps
