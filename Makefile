@@ -8,11 +8,6 @@ LINT := .tools/golangci-lint
 RELEASE := $(shell sed -n 's/^const Release = "\(.*\)"/\1/p' internal/api/provenance.go)
 PYTHON := $(or $(CHIRPDB_PYTHON),python3)
 
-# The packages whose goroutines share memory. The numerical ones are far too slow under the race detector, and
-# those whose tests run the binary would build it a second time, with cgo and no detector.
-CONCURRENT := $(addprefix ./internal/,base/memory job/service job/tile storage/segment storage/store) \
-	$(addprefix ./internal/cluster/,catalog load member rpc user)
-
 # The only packages whose files depend on the toolchain or the processor.
 KERNELS := ./internal/dsp/fft/... ./internal/dsp/bank/...
 
@@ -20,7 +15,7 @@ KERNELS := ./internal/dsp/fft/... ./internal/dsp/bank/...
 UNOPTIMISED := -gcflags='all=-N -l -dwarf=false'
 QUICK := $(UNOPTIMISED) -gcflags='./...=-dwarf=false'
 
-.PHONY: build install demo test test-sim test-sim-rest test-go test-python test-alone sim guards lint lint-python model model-long race race-compile portable stored dist dist-python
+.PHONY: build install demo test sim sim-daily sim-program guards lint lint-python model model-long race portable stored dist dist-python
 
 build:
 	$(GO) build -o bin/chirpdb ./cmd/chirpdb
@@ -31,44 +26,32 @@ install:
 demo: build
 	sh scripts/demo.sh
 
-# The tests that need Python run if $CHIRPDB_PYTHON names an interpreter with the packages in .ci/python.txt.
-# Those in ALONE run last, since they hold processes to time limits that others' clusters would starve them past. Each part runs though another has failed.
-ALONE := ./internal/cluster/host ./faults/nemesis
-# One package's clusters can fill eight cores, so a package for each core would starve them all.
-PACKAGES ?= $(shell n=$$(nproc); echo $$((n < 16 ? 2 : n / 8)))
-# The timeout is only there to end a hang. On a busy machine faults/sim, which runs one case at a time, can take ten minutes.
-TIMEOUT ?= $(shell n=$$(nproc); echo $$((n < 16 ? 60 : 20)))m
-# The simulation's two halves and Python's tests take a core or two each, so with enough cores they run beside the packages.
-PARTS ?= $(shell n=$$(nproc); echo $$((n < 16 ? 2 : 4)))
+# Every test, from one queue. Those that need Python run if $CHIRPDB_PYTHON names an interpreter with the packages in .ci/python.txt.
+# ALSO names further checks for the same queue, and ONLY is a regular expression for the tests' packages and names.
+QUEUE = $(GO) run ./scripts/queue -run '$(ONLY)' $(if $(RECORD),-record)
 test: build
-	$(MAKE) -j$(PARTS) --keep-going test-sim test-go test-sim-rest test-python; status=$$?; $(MAKE) test-alone && exit $$status
+	$(QUEUE) tests $(ALSO)
 
-test-sim:
-	$(GO) test -vet=off -timeout $(TIMEOUT) ./faults/sim -shard 0/2
-
-test-sim-rest:
-	$(GO) test -vet=off -timeout $(TIMEOUT) ./faults/sim -shard 1/2 -run '^TestScenarios$$'
-
-test-go:
-	$(GO) test -vet=off -p $$(($(PACKAGES) > 1 ? $(PACKAGES) - 1 : 1)) -timeout $(TIMEOUT) $$($(GO) list ./... | grep -vxF "$$($(GO) list ./faults/sim $(ALONE))")
-
-test-python:
-ifdef CHIRPDB_PYTHON
-	$(PYTHON) -m pytest -q python
-endif
-
-test-alone:
-	$(GO) test -vet=off -p 1 -timeout 10m $(ALONE)
+race:
+	$(QUEUE) race
 
 # Every fault at one step of each name in every scenario, and then drawn faults, in SHARDS processes.
 # MOST takes more steps of each name, and SEED other clients, delays and steps.
 SHARDS ?= $(shell getconf _NPROCESSORS_ONLN)
 MOST ?= 1
 SEED ?= 1
-sim:
+SIMULATE = seq 0 $$(($(SHARDS) - 1)) | xargs -P$(SHARDS) -I{} bin/sim.test -seed $(SEED) -shard {}/$(SHARDS)
+sim: sim-program
+	$(SIMULATE) -test.run TestScenarios -most $(MOST) -drawn 20
+
+# Every distinct step and fault, each in two of the scenarios that have that step. SEED chooses other scenarios too.
+sim-daily: sim-program
+	rm -rf bin/steps && mkdir bin/steps
+	$(SIMULATE) -test.run TestListSteps -lists bin/steps
+	$(SIMULATE) -test.run TestEachStepAndFaultTwice -lists bin/steps
+
+sim-program:
 	$(GO) test -vet=off -c -o bin/sim.test ./faults/sim
-	seq 0 $$(($(SHARDS) - 1)) | xargs -P$(SHARDS) -I{} \
-		bin/sim.test -test.run TestScenarios -most $(MOST) -seed $(SEED) -drawn 20 -shard {}/$(SHARDS)
 
 # Removes each safety guard in turn, and fails if its test still passes. ONLY is a regular expression for their names.
 guards:
@@ -76,7 +59,7 @@ guards:
 
 # The linter includes go vet.
 lint: $(LINT)
-	$(VECTOR) $(LINT) run --allow-parallel-runners
+	GOGC=400 $(VECTOR) $(LINT) run --allow-parallel-runners
 
 $(LINT):
 	GOBIN=$(CURDIR)/.tools $(GO) install $(UNOPTIMISED) -gcflags=std=-dwarf=false -ldflags=-s $(LINTER)
@@ -93,15 +76,6 @@ model:
 
 model-long:
 	for m in $(MODELS); do grep '^[a-z]' $${m%/*}/long.txt | COMPACT=1 xargs -L1 -P2 scripts/spin.sh $$m || exit; done
-
-# Each of these processes keeps about four cores busy.
-RACERS ?= $(shell n=$$(nproc); echo $$((n < 16 ? 2 : n / 6)))
-race:
-	$(VECTOR) bash scripts/race.sh $(RACERS) $(CONCURRENT)
-
-# Compiles those tests, but neither links nor runs them.
-race-compile:
-	CGO_ENABLED=1 $(GO) list -export -test -f '{{/* silent */}}' -race $(CONCURRENT)
 
 # Everything is type-checked with the oldest Go that we support, and for arm64. The scalar kernels, which are all
 # that the old Go runs differently, are built and tested with it.

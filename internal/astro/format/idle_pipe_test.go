@@ -10,7 +10,7 @@ import (
 )
 
 // A read that stayed in the kernel until more came could hold up a collection, and so the whole process. Closing would not end it either.
-func TestAReadOfAnIdlePipeDoesNotStayInTheKernel(t *testing.T) {
+func TestAReadOfAnIdlePipeDoesNotStayInTheKernelInRealTime(t *testing.T) {
 	r, w, err := os.Pipe()
 	if err != nil {
 		t.Fatal(err)

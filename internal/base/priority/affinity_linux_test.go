@@ -16,7 +16,7 @@ func affinity(t *testing.T) (set unix.CPUSet) {
 	return set
 }
 
-func TestEachFurtherThreadHasOneProcessorFewerToChooseFrom(t *testing.T) {
+func TestEachFurtherThreadHasOneProcessorFewerToChooseFromInRealTime(t *testing.T) {
 	allowed, release := affinity(t), make(chan struct{})
 	var all sync.WaitGroup
 	for i := range 2 * allowed.Count() {
@@ -39,7 +39,7 @@ func TestEachFurtherThreadHasOneProcessorFewerToChooseFrom(t *testing.T) {
 	all.Wait()
 }
 
-func TestNodesOfOneMachineSeeEachOthersSeats(t *testing.T) {
+func TestNodesOfOneMachineSeeEachOthersSeatsInRealTime(t *testing.T) {
 	var allowed unix.CPUSet
 	allowed.Set(0)
 	allowed.Set(70)
@@ -70,7 +70,7 @@ func TestNodesOfOneMachineSeeEachOthersSeats(t *testing.T) {
 	expect("once it has died", 1, 0)
 }
 
-func TestAThreadIsOfferedOnlyAllowedProcessors(t *testing.T) {
+func TestAThreadIsOfferedOnlyAllowedProcessorsInRealTime(t *testing.T) {
 	var allowed, want unix.CPUSet
 	for _, cpu := range []int{3, 70, 900} {
 		allowed.Set(cpu)

@@ -9,7 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func TestOnlyArithmeticStaysAtTheUsualPriority(t *testing.T) {
+func TestOnlyArithmeticStaysAtTheUsualPriorityInRealTime(t *testing.T) {
 	weight := func() int {
 		w, _ := unix.Getpriority(unix.PRIO_PROCESS, 0) // a thread may always ask of itself
 		return w

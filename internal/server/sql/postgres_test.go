@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -11,7 +12,7 @@ import (
 	"github.com/jackc/pgx/v5"
 )
 
-var postgres = flag.String("postgres", "", "the URL of a PostgreSQL in UTC and the C.UTF-8 locale, with which to compare joins and scans")
+var postgres = flag.String("postgres", os.Getenv("CHIRPDB_POSTGRES"), "the URL of a PostgreSQL in UTC and the C.UTF-8 locale, with which to compare joins and scans")
 
 // comparison asks ChirpDB, and a PostgreSQL that has copies of its rows.
 type comparison struct {
@@ -21,7 +22,7 @@ type comparison struct {
 
 func (s site) postgres(t *testing.T) {
 	if *postgres == "" {
-		t.Skip("needs -postgres")
+		t.Skip("needs -postgres or $CHIRPDB_POSTGRES")
 	}
 	conn, err := pgx.Connect(t.Context(), *postgres)
 	must(t, err)

@@ -34,7 +34,7 @@ func (d *pausingDisk) Size(name string) (int64, error) {
 }
 
 // The process is really stopped, since on a fake clock a pause is the same as a slow disk.
-func TestAPauseOfItsProcessDoesNotFailADisk(t *testing.T) {
+func TestAPauseOfItsProcessDoesNotFailADiskInRealTime(t *testing.T) {
 	const child = "CHIRPDB_TEST_PAUSED_PROBE"
 	if os.Getenv(child) != "" {
 		d := &pausingDisk{Disk: segmenttest.NewDisk()}

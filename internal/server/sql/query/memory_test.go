@@ -71,7 +71,7 @@ func TestMemoryOutsideTheEngineIsLimited(t *testing.T) {
 }
 
 // Each of these takes minutes within one step of the engine, unless it is stopped, refused or done well.
-func TestNoStepOutlastsItsContext(t *testing.T) {
+func TestNoStepOutlastsItsContextInRealTime(t *testing.T) {
 	for _, query := range []string{
 		"select repeat('a', 1000000) ~ (repeat('a{1,1000}', 9) || 'b')",
 		"select repeat('a', 200) ~ (repeat('a{1,1000}', 100) || 'b' || n) from generate_series(1, 10000) n",

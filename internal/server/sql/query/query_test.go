@@ -16,7 +16,10 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/server/sql/pg"
 )
 
-var postgres = flag.String("postgres", "", "the URL of a PostgreSQL in UTC and the C.UTF-8 locale: record its answers, and compare random queries")
+var (
+	postgres = flag.String("postgres", os.Getenv("CHIRPDB_POSTGRES"), "the URL of a PostgreSQL in UTC and the C.UTF-8 locale, with which to compare random queries")
+	record   = flag.Bool("record", false, "record that PostgreSQL's answers in testdata")
+)
 
 func compile(text string, tables ...*Table) (*Query, error) {
 	statements, err := pg.Split(text)
@@ -98,7 +101,7 @@ func TestAnswersAreThoseOfPostgreSQL(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if *postgres != "" {
+	if *record {
 		ask, recorded := theirs(t), []byte{}
 		for query := range strings.Lines(string(text)) {
 			if query[0] != '\t' {
@@ -168,7 +171,7 @@ func TestWhatTheEngineWouldLoseIsKept(t *testing.T) {
 	}
 }
 
-func TestAnEndlessQueryStopsWithItsContext(t *testing.T) {
+func TestAnEndlessQueryStopsWithItsContextInRealTime(t *testing.T) {
 	ctx, cancel := context.WithTimeoutCause(t.Context(), 20*time.Millisecond, pg.Cancelled.Errorf("time is up"))
 	defer cancel()
 	if got := ours(ctx, "with recursive r as (select 1 union all select 1 from r) select count(*) from r"); got != "error 57014" {

@@ -47,7 +47,7 @@ func expand(random *rand.Rand, name string, depth int) string {
 // Either engine may skip an operand that would fail, so only two answers are compared.
 func TestRandomQueriesAgreeWithPostgreSQL(t *testing.T) {
 	if *postgres == "" {
-		t.Skip("needs -postgres")
+		t.Skip("needs -postgres or $CHIRPDB_POSTGRES")
 	}
 	ask, random, tally := theirs(t), rand.New(rand.NewPCG(1, 2)), map[string]int{}
 	for range 30_000 {

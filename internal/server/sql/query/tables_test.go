@@ -69,7 +69,7 @@ func joinsAndScans() (queries []string) {
 func TestJoinsAndScansOfTablesAreThoseOfPostgreSQL(t *testing.T) {
 	const path = "testdata/table-answers.txt"
 	queries := joinsAndScans()
-	if *postgres != "" {
+	if *record {
 		ask, recorded := theirs(t), ""
 		for _, statement := range kindsInPostgreSQL {
 			if failure := ask(statement); failure != "" {
