@@ -11,3 +11,15 @@
 - **A batch that is split by stream** gets a checksum for each part, after which the whole is checked. One that comes with none gets them too, so it is guarded from the first node on.
 - **Whose fault.** When a disk refuses, the first node checks its own buffer, so that it does not shun every disk in turn. When a node refuses, the client checks its own. Go then reads a file's batch again. A pipe, a load and Python fail with the cause, since nothing shows what the samples were.
 - **Tests.** `store/checksum_test.go`, `segment/checked_test.go`, `client/checksum_test.go` and `test_checksums.py` each flip a bit at another place.
+
+## Cost
+
+Three nodes and the client shared three cores of a busy machine, with disks in memory, which is the worst case. These are the seconds of five alternating runs: the median, and the range.
+
+| Ingest | f4416be1 | With checksums |
+|---|---|---|
+| The command, 1 GiB by block | 2.41 (2.26 to 2.93) | 2.51 (2.29 to 2.94) |
+| The command, 1 GiB by stream | 2.57 (2.35 to 2.71) | 2.58 (2.46 to 2.72) |
+| Python, 512 MiB | 0.93 (0.87 to 0.97) | 1.04 (1.00 to 1.32) |
+
+The command's cost is within the noise. Python's is not: its zlib sums 1.4 GB/s a core, though in each of its sending threads at once. A sum of words in numpy would be quicker, but two flips can cancel in that.
