@@ -246,7 +246,11 @@ func (c *Collector) cutRegions(shape flow.Shape) {
 	fetched := float64(c.keptBytes(c.merges)) / float64(stored)
 	each, _ := c.finestUnit()
 	sources := min(int64(c.tasks(c.merges)/c.groups), each/(stretchesEach(c.merges)*c.cut.Step)) // of one sub-integration
-	least := float64(min(max(leastReduceBytes, sources*leastTileBytes), 4*leastReduceBytes))
+	worth := int64(leastReduceBytes)
+	if c.Fold != nil && c.recipe.ChecksLeaks() { // which can take longer than all else in a small profile
+		worth /= 8
+	}
+	least := float64(min(max(worth, sources*leastTileBytes), 4*leastReduceBytes))
 	bytes := min(max(float64(stored)/float64(max(shape.Tasks, 1)), least/max(1, fetched)), mostRegionBytes)
 	if shape.TaskMemory > 0 {
 		bytes = min(bytes, float64(shape.TaskMemory)/(4+4*fetched))

@@ -80,7 +80,11 @@ func (r *Recipe) probes(d *Detection, fine int, chirp Chirp, swept bool) (probes
 		far = max(near, min(d.Fold.Period*frame, float64(r.Length))/2)
 	}
 	for spread := blur; spread < ratio*far; spread *= ratio {
-		p := Probe{Spread: spread, Share: min(1, tail*frame/spread+squared/(spread*spread)), Swept: swept, Far: spread >= ratio*near}
+		p := Probe{Spread: spread, Swept: swept, Far: spread >= ratio*near}
+		if !p.Far { // the longest sets the cost
+			p.Spread = min(spread, near)
+		}
+		p.Share = min(1, tail*frame/p.Spread+squared/(p.Spread*p.Spread))
 		if p.Far && d.Frame > 1 {
 			p.Share *= faint
 		}

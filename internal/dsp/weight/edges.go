@@ -56,16 +56,21 @@ func (e *Edge) Span(margin float64) (from, to int64) {
 // Probe sets, for each probe, how much more weight the samples before some sample lose when the probe moves the edge.
 func (e *Edge) Probe(more []float64, probes []recipe.Probe, sample int64) {
 	x := float64(sample-e.at) - e.offset
-	for i, p := range probes {
-		switch {
+	for i := range probes {
+		switch p := &probes[i]; {
 		case p.Swept != e.swept:
 			more[i] = 0
 		case p.Spread == 0:
 			more[i] = e.loss * (e.before(x-p.Shift) - e.before(x))
+		case x <= -2*p.Spread || x >= e.length+2*p.Spread:
+			more[i] = 0
 		default: // A spread rounds the ramp's two corners. A ramp far shorter than it is as good as a step.
-			length := max(e.length, 1e-5*p.Spread)
+			length := e.length
+			if least := 1e-5 * p.Spread; length < least {
+				length = least
+			}
 			start := x + (length-e.length)/2
-			more[i] = e.loss * (rounding(start, p.Spread) - rounding(start-length, p.Spread)) / length
+			more[i] = e.loss * (rounding(start, p.Spread) - rounding(start-length, p.Spread)) / (12 * p.Spread * length)
 		}
 	}
 }
@@ -81,12 +86,14 @@ func (e *Edge) before(x float64) float64 {
 	return x - e.length/2
 }
 
-// rounding integrates, up to x, what is added to max(x, 0) by taking its mean within a spread on each side.
+// rounding integrates, up to x, what is added to max(x, 0) by taking its mean within a spread on each side. That is times 12 spreads, which saves a division.
 func rounding(x, spread float64) float64 {
-	inside := max(0, spread-math.Abs(x))
-	part := inside * inside * inside / (12 * spread)
+	var part float64
+	if inside := spread - math.Abs(x); inside > 0 {
+		part = inside * inside * inside
+	}
 	if x > 0 {
-		return spread*spread/6 - part
+		return 2*spread*spread*spread - part
 	}
 	return part
 }

@@ -128,9 +128,11 @@ func (v Invalid) plainOf(channel int) []signal.Gap {
 
 // gapLosses yields what gaps and ends take from a band of each of those channels, and reports whether to go on.
 func (v Invalid) gapLosses(channel, first, end int, plain []signal.Gap, band func(fine int) recipe.Passband, yield func(int, Loss) bool) bool {
-	for _, g := range plain {
-		for fine := first; fine < end; fine++ {
-			if !yield(fine-first, newLoss(g.From, g.To, v.result.ChirpOf(channel, fine), band(fine), 1)) {
+	for fine := first; fine < end && len(plain) > 0; fine++ {
+		origin := newEdge(0, v.result.ChirpOf(channel, fine), band(fine))
+		for _, g := range plain {
+			loss := Loss{origin, origin, 1}
+			if loss.from.at, loss.to.at = origin.at+g.From, origin.at+g.To; !yield(fine-first, loss) {
 				return false
 			}
 		}
