@@ -46,7 +46,7 @@ on 32 cores, so differences under a quarter mean nothing. The gapped input lacks
 
 A profile of one product doubles in size, since it always has counts. So does a filterbank, over the stretch that has gaps.
 
-Interference lowers weights by the same means: see [its entry](interference.md).
+What leaks past the edges of gaps has [a limit of its own](bugs/periodic-gaps-made-a-pulse.md). Interference lowers weights by the same means: see [its entry](interference.md).
 
 ## Exports
 

@@ -1,10 +1,12 @@
 package detect_test
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"testing"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/method"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
@@ -95,4 +97,16 @@ func TestGapsAtAnotherPeriodCostAFoldNothing(t *testing.T) {
 	if _, want := in.run(t, bySubbands, args).rows(); !slices.Equal(got, want) {
 		t.Errorf("the weights are %v, and were %v", got, want)
 	}
+}
+
+// A ramp of one whole turn folds flat, however it is smeared, so the leak's estimate misses what the channel's true response leaves.
+func TestNoiseIsFlatIfAChannelsSweepIsOneTurn(t *testing.T) {
+	const samples, period = 1 << 17, 512
+	in := record(signal.Complex64, 1, 1, samples, steady, recurring(1, samples, 100, period, 400)...)
+	var broken error
+	made := in.run(t, bySubbands, recipe.Args{DMs: []float64{126.3}, Output: signal.Profile, Period: period / 1e6, Channels: 32, Bins: 16})
+	if _, band, _ := unevenness(made, 2, 1); band > 5.5 {
+		broken = fmt.Errorf("the band is %.1f deviations out", band)
+	}
+	knownbug.Expect(t, "Gaps in every turn can leave a ripple in a fold", broken)
 }
