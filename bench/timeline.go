@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"iter"
 	"maps"
 	"slices"
 	"text/tabwriter"
@@ -114,15 +115,25 @@ func PrintStages(to io.Writer, job client.Job, stages []StageEnds) {
 	}
 }
 
-// CriticalPath returns what the tasks did that a job waited for. A timeline has no dependencies, so it walks back from the
+// CriticalTasks yields the tasks that a job waited for. A timeline has no dependencies, so it walks back from the
 // last task, and takes each to have waited for the last before it that ran on its node or in an earlier stage.
-func CriticalPath(timeline []client.Span) (spent api.Spent) {
-	var next *client.Span
-	for _, span := range slices.Backward(slices.SortedFunc(slices.Values(timeline), byEnd)) {
-		if !span.Wasted && (next == nil || span.End <= next.Start+1e-3 && (span.Node == next.Node || span.Stage < next.Stage)) {
-			spent.Add(span.Spent, 1)
-			next = &span
+func CriticalTasks(timeline []client.Span) iter.Seq[client.Span] {
+	return func(yield func(client.Span) bool) {
+		var next *client.Span
+		for _, span := range slices.Backward(slices.SortedFunc(slices.Values(timeline), byEnd)) {
+			if !span.Wasted && (next == nil || span.End <= next.Start+1e-3 && (span.Node == next.Node || span.Stage < next.Stage)) {
+				if next = &span; !yield(span) {
+					return
+				}
+			}
 		}
+	}
+}
+
+// CriticalPath returns what those tasks did.
+func CriticalPath(timeline []client.Span) (spent api.Spent) {
+	for span := range CriticalTasks(timeline) {
+		spent.Add(span.Spent, 1)
 	}
 	return spent
 }

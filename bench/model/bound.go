@@ -88,7 +88,7 @@ func demandsOf(j *job, stage int) stageDemands {
 		if len(j.tileNeeds(t)) > 0 {
 			d.fetching += 1 / float64(tasks)
 		}
-		reads := piecesOf(j.program.Reads(t)...)
+		reads := j.input.piecesOf(j.program.Reads(t)...)
 		if len(reads) == 0 || len(j.choice.Homes) > 0 {
 			continue
 		}

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	callSeconds = 0.2e-3 // of a core of the driver's node
+	callSeconds = 0.2e-3 // of a core of the driver's node, at least
 	roundTrip   = 2e-3
 )
 
@@ -34,14 +34,15 @@ func (d *driver) newCall(order *dispatch.Call) *call {
 }
 
 // reach has an activity wait for the time that it takes to call a node.
-func (d *driver) reach(a *activity, then func()) {
-	d.ask(a, &d.machines[d.node].cpu, callSeconds)
+func (d *driver) reach(node int, a *activity, then func()) {
+	d.ask(a, &d.machines[node].cpu, d.machines[node].request)
+	d.ask(a, &d.machines[d.node].cpu, max(callSeconds, d.machines[d.node].request))
 	d.ask(a, &d.delay, roundTrip)
 	a.await(then)
 }
 
 func (c *call) send() {
-	c.driver.reach(&c.activity, func() {
+	c.driver.reach(c.Node, &c.activity, func() {
 		if c.driver.machines[c.Node].down {
 			c.breakOff()
 			return
@@ -79,8 +80,8 @@ func (c *call) hangUp() {
 
 func (d *driver) join(node int) {
 	d.demands[node] = &gate.Demand{Units: cores}
-	d.reach(new(activity), func() {
-		event := dispatch.Joined{Node: node, Reply: worker.Joined{Slots: schedule.Slots(cores), Memory: memoryBudget / 4, Load: d.machines[node].report}}
+	d.reach(node, new(activity), func() {
+		event := dispatch.Joined{Node: node, Reply: worker.Joined{Slots: schedule.Slots(cores), Memory: memoryBudget / 4, Load: d.machines[node].report, Held: d.recall(node)}}
 		if d.machines[node].down {
 			event.Err = errs.Unavailable
 		}
@@ -111,7 +112,7 @@ func (d *driver) backUp(b dispatch.BackUp) {
 	d.transfer(new(activity), func() { d.post(dispatch.BackedUp{Holder: holder}) }, func(c charge) {
 		for _, report := range b.Order.Reports {
 			st := &d.stages[report.Task.Stage]
-			d.send(c, holder, b.Node, float64(st.KeepBytes)/float64(st.Tasks))
+			d.send(c, holder, b.Node, float64(st.KeepBytes)/float64(st.Tasks), 1)
 		}
 	})
 }

@@ -6,7 +6,9 @@ import (
 	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/bench"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/method"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
 )
 
@@ -16,10 +18,12 @@ type Case struct {
 	Seed        uint64
 	Nodes, Log2 int
 	Racks       int    // or 0 if none is named
+	Seats       int    // so many of the first nodes hold the catalog
 	Layout      string // see place
 	Sealed      bool   // an even layout, with no spare
 	Load        string // what ails a tenth of the nodes: see afflict
 	Rough       bool   // see roughen
+	Storms      bool   // see timeReads
 
 	DM    float64
 	Edges string
@@ -36,8 +40,8 @@ type Case struct {
 	Caches         bool // may be filled
 	// Mixed has them share some signals instead, and draws each request.
 	Mixed bool
-	// Burst, unless 0, is the seconds between the times at which they all submit a job.
-	Burst float64
+	// Traffic, unless nil, has the signals and the requests instead.
+	Traffic *Traffic `json:",omitempty"`
 	// CrashAt, unless 0, is when a node is killed, as a share of the time that the case otherwise takes.
 	CrashAt float64
 	// Victim is that node, or else the next that works on the job and does not drive it. It is drawn with the case, so no change to the scheduler draws another.
@@ -45,6 +49,18 @@ type Case struct {
 }
 
 func (c *Case) samples() int64 { return 1 << c.Log2 }
+
+// args returns the request of a case that has no Traffic.
+func (c *Case) args() recipe.Args {
+	if c.Search != "" {
+		return recipe.Args{Op: recipe.Search, DMRange: c.Search, Channels: 4096, Average: 8}
+	}
+	args := recipe.Args{Op: recipe.Dedisperse, DMs: []float64{c.DM}, Edges: c.Edges}
+	if c.Fold {
+		args.Output, args.Period, args.Channels = signal.Profile, bench.Period, 512
+	}
+	return args
+}
 
 // suites has the function that makes case number i of each suite.
 var suites = map[string]func(seed uint64, i int) Case{
@@ -69,8 +85,14 @@ var suites = map[string]func(seed uint64, i int) Case{
 		c.Rivals = true
 		return c
 	},
-	"burst": func(seed uint64, i int) Case { return mixed(seed, i, 16, 3, 20) },
-	"full":  func(seed uint64, i int) Case { return mixed(seed, i, 32, 12, 0) },
+	"burst": func(seed uint64, i int) Case { return scripted(seed, i, Traffic{Rate: 0.6, Span: 90, Burst: 30}) },
+	"crowd": func(seed uint64, i int) Case { // in which jobs mostly wait for each other's tasks
+		return scripted(seed, i, Traffic{Crowd: true, Rate: 3, Span: 128, Burst: 16, Recordings: 12, Log2: 28})
+	},
+	"heavy": func(seed uint64, i int) Case { // and here for the holders' rows
+		return scripted(seed, i, Traffic{Crowd: true, Rate: 0.5, Span: 320, Burst: 16, Recordings: 12, Log2: 30})
+	},
+	"full": func(seed uint64, i int) Case { return mixed(seed, i, 32, 12) },
 	"transposes": func(seed uint64, i int) Case {
 		c := draw(seed, i, 75)
 		c.Method = method.Transpose

@@ -7,13 +7,17 @@ import (
 	"slices"
 )
 
+// bytesShare is the most of a node's processors that bytes take from arithmetic, whose threads have a ninth of their weight.
+const bytesShare = 0.9
+
 // A resource is shared equally by the demands of its first lane. No demand gets more than one of its units, and later lanes get those left over.
 type resource struct {
 	units, speed float64
-	// It has a lane for each deadline, or one for arithmetic behind one for the rest, or else one for all.
+	// It has a lane for each deadline, or those for arithmetic behind one for the rest, or else one for all.
 	byDeadline, bytesFirst bool
 	lanes                  []*lane        // the earliest due first; none is empty
 	at                     float64        // when it was last brought up to date
+	used                   float64        // the seconds of its units that have been taken, until then
 	next                   entry[*demand] // when its next demand will be met
 }
 
@@ -44,7 +48,7 @@ func (r *resource) laneOf(a *activity) *lane {
 	if r.byDeadline {
 		due = a.due
 	} else if r.bytesFirst && a.computing {
-		due = 1
+		due = 1 + a.due
 	}
 	i, found := slices.BinarySearchFunc(r.lanes, due, func(l *lane, due float64) int { return cmp.Compare(l.due, due) })
 	if !found {
@@ -115,22 +119,28 @@ func (c *clock) slow(r *resource, by float64) { c.change(r, func() { r.speed /= 
 func (c *clock) change(r *resource, alter func()) {
 	for _, l := range r.lanes {
 		l.served += (c.now - r.at) * l.rate
+		r.used += (c.now - r.at) * l.rate * float64(len(l.demands)) / r.speed
 	}
 	r.at = c.now
 	alter()
 	r.lanes = slices.DeleteFunc(r.lanes, func(l *lane) bool { return len(l.demands) == 0 })
-	c.busy.remove(&r.next)
 	var next *demand
 	units, soonest := r.units, math.Inf(1)
 	for _, l := range r.lanes {
 		demands := float64(len(l.demands))
-		l.rate, units = r.speed*min(1, units/demands), max(0, units-demands)
+		taken := min(demands, units)
+		if r.bytesFirst && l.due == 0 && len(r.lanes) > 1 {
+			taken = min(demands, bytesShare*units)
+		}
+		l.rate, units = r.speed*taken/demands, units-taken
 		if seconds := max(0, l.demands[0].key-l.served) / l.rate; seconds < soonest {
 			next, soonest = l.demands[0].value, seconds
 		}
 	}
 	if next != nil {
 		c.busy.add(&r.next, next, c.now+soonest)
+	} else {
+		c.busy.remove(&r.next)
 	}
 }
 
@@ -152,9 +162,13 @@ type entry[T any] struct {
 	place int // its index plus 1, or 0 if it is not queued
 }
 
+// add queues an entry, or moves it if it is queued.
 func (q *queue[T]) add(e *entry[T], value T, key float64) {
-	e.value, e.key = value, key
-	heap.Push(q, e)
+	if e.value, e.key = value, key; e.place > 0 {
+		heap.Fix(q, e.place-1)
+	} else {
+		heap.Push(q, e)
+	}
 }
 
 func (q *queue[T]) remove(e *entry[T]) {

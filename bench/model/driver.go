@@ -37,8 +37,11 @@ type driver struct {
 
 func newDriver(j *job) *driver {
 	d := &driver{
-		job: j, node: j.choice.Nodes[j.random.IntN(len(j.choice.Nodes))], ticked: j.now,
+		job: j, node: j.desk, ticked: j.now,
 		calls: map[*dispatch.Call]*call{}, finished: map[flow.Task]bool{}, ranOn: map[int][]flow.Task{}, demands: map[int]*gate.Demand{},
+	}
+	if j.Traffic == nil {
+		d.node = j.choice.Nodes[j.random.IntN(len(j.choice.Nodes))]
 	}
 	counted := &j.result.Counted
 	config := dispatch.Config{

@@ -25,6 +25,8 @@ type job struct {
 	Case      // with its own signal and request
 	user      string
 	input     *input
+	args      recipe.Args
+	desk      int // the node that takes a job of some Traffic, and then drives it
 	submitted float64
 	recipe    *recipe.Recipe
 	planner   *plan.Planner
@@ -41,20 +43,16 @@ type job struct {
 
 // price lists the job's plans for the admitter.
 func (j *job) price() (err error) {
-	meta := signal.Meta{Kind: signal.Voltage, Coding: signal.ComplexInt8, Samples: j.samples(), NChan: 1, NPol: 1, FreqMHz: 1400, BWMHz: 400, Rate: 400e6}
-	args := recipe.Args{Op: recipe.Dedisperse, DMs: []float64{j.DM}, Edges: j.Edges}
-	if j.Fold {
-		args.Output, args.Period, args.Channels = signal.Profile, 0.0894, 512
+	in := j.input
+	var response *signal.Meta
+	if len(in.metas) > 1 {
+		response = &in.metas[1]
 	}
-	if j.Search != "" {
-		args = recipe.Args{Op: recipe.Search, DMRange: j.Search, Channels: 4096, Average: 8}
-	}
-	if j.recipe, err = recipe.Resolve(args, meta, nil); err != nil {
+	if j.recipe, err = recipe.Resolve(j.args, in.metas[0], response); err != nil {
 		return err
 	}
-	in := j.input
 	request := plan.Request{
-		Nodes: j.reports(), Pieces: in.pieces, Tables: j.recipe.TableBytes(), Seed: 1, Racks: j.racks,
+		Nodes: j.reports(), Pieces: in.pieces, Tables: j.recipe.TableBytes(), Seed: 1, Racks: j.racks, Spared: j.Spared(),
 		Method: j.Method, Placement: j.Placement, Width: j.Width, SecondCopy: j.SecondCopy,
 		Uses: in.uses, Hot: in.uses > 0, Homes: in.homes, Fixed: true,
 		Stages: func(name string, shape flow.Shape) ([]flow.Stage, error) {
@@ -94,7 +92,7 @@ func (j *job) cut(name string, shape flow.Shape) (flow.Program, error) {
 	if err != nil {
 		return nil, err
 	}
-	shape.Stored = [][]signal.Box{j.input.boxes}
+	shape.Stored = j.input.boxes
 	return m.Program(j.recipe, shape)
 }
 
@@ -156,19 +154,8 @@ func (j *job) tileNeeds(t flow.Task) []flow.Need {
 // stored returns the bytes that a stage's tasks write to their own nodes' disks.
 func stored(st *flow.Stage) float64 { return float64(st.StoreBytes) * float64(st.Copies()) }
 
-// pieceRead is what a task reads of one piece.
-type pieceRead struct {
-	piece int
-	bytes float64
-}
-
-func piecesOf(reads ...flow.Read) (all []pieceRead) {
-	for _, r := range reads {
-		for k := r.Box.From / pieceSamples; k*pieceSamples < r.Box.To; k++ {
-			all = append(all, pieceRead{int(k), sampleBytes * float64(min(r.Box.To, (k+1)*pieceSamples)-max(r.Box.From, k*pieceSamples))})
-		}
-	}
-	return all
+func (j *job) bytesOf(r flow.Read) float64 {
+	return float64(j.input.metas[r.Input].Coding.BoxBytes(r.Box))
 }
 
 // near lists the nodes with a third or more of a task's largest read, most first.
@@ -177,9 +164,9 @@ func (j *job) near(t flow.Task) (nodes []int) {
 	if len(reads) == 0 || j.stages[t.Stage].Relay {
 		return nil
 	}
-	largest := slices.MaxFunc(reads, func(a, b flow.Read) int { return cmp.Compare(a.Box.Len(), b.Box.Len()) })
+	largest := slices.MaxFunc(reads, func(a, b flow.Read) int { return cmp.Compare(j.bytesOf(a), j.bytesOf(b)) })
 	held := map[int]float64{}
-	for _, read := range piecesOf(largest) {
+	for _, read := range j.input.piecesOf(largest) {
 		pair := j.sources[read.piece]
 		for _, node := range slices.Compact(pair[:]) {
 			if held[node] == 0 {
@@ -189,11 +176,11 @@ func (j *job) near(t flow.Task) (nodes []int) {
 		}
 	}
 	slices.SortStableFunc(nodes, func(a, b int) int { return cmp.Compare(held[b], held[a]) })
-	return slices.DeleteFunc(nodes, func(node int) bool { return 3*held[node] < sampleBytes*float64(largest.Box.Len()) })
+	return slices.DeleteFunc(nodes, func(node int) bool { return 3*held[node] < j.bytesOf(largest) })
 }
 
 func (j *job) rows(t flow.Task) (rows []ledger.Rows) {
-	for _, read := range piecesOf(j.program.Reads(t)...) {
+	for _, read := range j.input.piecesOf(j.program.Reads(t)...) {
 		rows = ledger.AddRows(rows, j.sources[read.piece], read.bytes)
 	}
 	return rows

@@ -38,10 +38,13 @@ type machine struct {
 	cpu, disk, in, out resource
 	slots, cores       door
 	report             load.Report // what the planner is told
+	rates              load.Rates  // of a usual machine of its kind
 	hoggedLater        bool
 	down               bool
 	copiesSent         int
-	tunnel             float64 // see roughen
+	pace               readPace
+	// request is the processors' seconds for each end of one, and tunnel what a byte that is sent costs them beyond the usual. See rough.go.
+	request, tunnel float64
 }
 
 // newMachine draws a machine. Processors differ by about a tenth, and one in forty is much slower.
@@ -55,6 +58,7 @@ func newMachine(node int, random *rand.Rand) *machine {
 	m := &machine{
 		cpu: resource{units: cores, speed: speed}, disk: byDeadline, in: one, out: byDeadline,
 		slots: door{Slots: schedule.Slots(cores), Memory: memoryBudget / 2}, cores: door{Slots: cores},
+		rates: usual,
 		report: load.Report{
 			Node: node, Cores: cores, CPU: 1, Disk: 1, Network: 1, Usage: load.Usage{MemoryBudget: memoryBudget},
 			DiskFree: 1 << 40, Rates: usual, Worked: 1000, Stages: stageSpeeds,
@@ -94,16 +98,21 @@ func (c charge) link(m *machine, way *resource, bytes float64) {
 	if way == &m.out {
 		bytes *= 1 + m.tunnel
 	}
-	c(&m.cpu, bytes/usual.Handle)
+	c(&m.cpu, bytes/m.rates.Handle)
 }
 
 // disk charges a machine for bytes that are read or written at a usual rate.
 func (c charge) disk(m *machine, bytes, rate float64) {
 	c(&m.disk, bytes/rate)
-	c(&m.cpu, load.FileShare(usual)*bytes/usual.Handle)
+	c(&m.cpu, load.FileShare(m.rates)*bytes/m.rates.Handle)
 }
 
 // serves reports whether an activity has asked for any of a machine's resources.
 func (m *machine) serves(a *activity) bool {
 	return slices.ContainsFunc(a.asked, func(d *demand) bool { return d.on == &m.cpu })
+}
+
+// owes reports whether an activity still waits for a machine to send it something.
+func (m *machine) owes(a *activity) bool {
+	return slices.ContainsFunc(a.asked, func(d *demand) bool { return d.place > 0 && (d.on == &m.cpu || d.on == &m.out) })
 }

@@ -8,11 +8,11 @@ import (
 )
 
 // mixed returns some users' jobs on 75 nodes.
-func mixed(seed uint64, i, users, repeats int, burst float64) Case {
+func mixed(seed uint64, i, users, repeats int) Case {
 	load := []string{"none", "hog", "unseen"}[i%3]
 	return Case{
 		Name: fmt.Sprintf("%03d/%s", i, load), Seed: seed<<32 + uint64(i), Nodes: 75, Load: load, Log2: 26, Layout: "even",
-		Users: users, Repeats: repeats, Caches: true, Mixed: true, Burst: burst,
+		Users: users, Repeats: repeats, Caches: true, Mixed: true,
 	}
 }
 

@@ -12,13 +12,15 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/bench"
 	"github.com/kestrel-ridge/chirpdb/client"
+	"github.com/kestrel-ridge/chirpdb/internal/api"
 )
 
 // Result is how one job went.
 type Result struct {
-	Case  Case
-	Plan  string
-	Nodes int
+	Case                   Case
+	Plan                   string
+	Nodes, Tasks, Channels int
+	Samples                float64
 	// Seconds is from submission to commit, with the time Queued.
 	Seconds, Queued, Predicted, Bound float64
 	Tail                              float64 // see bench.Tail
@@ -33,6 +35,15 @@ type Result struct {
 	// Resending is the longest that another holder's link takes for the rows of which it then has the only copy.
 	Resending float64
 
+	// These are set if the case has Traffic. Number is the job's among the offers.
+	Number     int
+	Submitted  float64
+	Path       api.Spent // see bench.CriticalPath
+	Waits      []Wait    `json:",omitempty"`
+	Idle       float64   // the nodes' mean share, while the case's jobs arrived
+	Alone      float64   // its seconds, if it was among the slowest
+	Handshakes int       // see timeReads
+
 	Thinking float64 // the seconds of a core that the driver's loop was charged
 	Counted  Counted
 	Real     Real
@@ -42,13 +53,17 @@ type Result struct {
 // describe records what is known when a job starts.
 func (r *Result) describe(j *job) {
 	c := &j.choice
-	r.Case, r.Queued, r.Predicted, r.Bound = j.Case, j.now-j.submitted, c.Seconds, bound(j)
+	r.Case, r.Queued, r.Predicted = j.Case, j.now-j.submitted, c.Seconds
+	r.Submitted, r.Samples, r.Channels = j.submitted, j.input.samples(), j.input.metas[0].NChan
+	if j.Traffic == nil {
+		r.Bound = bound(j)
+	}
 	r.Plan, r.Nodes = fmt.Sprint(c.Placement, len(c.Nodes)), len(c.Nodes)
 	if c.Shape.Twice {
 		r.Plan += " twice"
 	}
 	for _, st := range j.stages {
-		r.Plan += fmt.Sprintf(" %s:%d", st.Name, st.Tasks)
+		r.Plan, r.Tasks = r.Plan+fmt.Sprintf(" %s:%d", st.Name, st.Tasks), r.Tasks+st.Tasks
 	}
 }
 
@@ -74,7 +89,7 @@ var (
 	redoneFed = measure{"the same, with the tasks that fed it", func(r *Result) float64 { return onlyIf(r.Lost > 0, r.Redone/(r.Lost+r.Feeding)) }}
 
 	// ranked are the measures whose worst cases a report can list.
-	ranked = []measure{overPrediction, overBound, overRival, overOneShare, overOneNode, redone, redoneFed, {"seconds", func(r *Result) float64 { return r.Seconds }}}
+	ranked = []measure{overPrediction, overBound, overRival, overOneShare, overOneNode, redone, redoneFed, {"seconds", seconds}}
 	others = []measure{
 		{"seconds, quiet and even", func(r *Result) float64 { return onlyIf(r.quiet(), r.Seconds) }},
 		{"share after the median node, quiet and even", func(r *Result) float64 { return onlyIf(r.quiet(), r.Tail) }},
@@ -119,6 +134,9 @@ func (r Result) String() string {
 
 // report prints each measure over all the results, and then some of the worst.
 func report(to io.Writer, results []Result, worst int) error {
+	if len(results) > 0 && results[0].Case.Traffic != nil {
+		return reportTraffic(to, results, worst)
+	}
 	w := tabwriter.NewWriter(to, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(w, "%d JOBS\tMEDIAN, P95, WORST\tGEOMETRIC MEAN\n", len(results))
 	for _, m := range slices.Concat(ranked, others) {

@@ -7,6 +7,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/load"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
+	"github.com/kestrel-ridge/chirpdb/internal/job/dispatch"
 	"github.com/kestrel-ridge/chirpdb/internal/job/gate"
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
@@ -17,6 +18,8 @@ const (
 	mostSources = 48
 	// jitter is the standard deviation of the logarithm of a task's arithmetic.
 	jitter = 0.15
+	// These are package tile's. A holder is slow after slowAfter seconds. Up to mostMerged tasks share a request to one, of up to fullRequest bytes.
+	slowAfter, mostMerged, fullRequest = 1, 4, 1 << 20
 )
 
 // task is an order on its worker. Its steps are the methods below, in order.
@@ -30,6 +33,7 @@ type task struct {
 	tiles      []holding
 	slot, seat gate.Ticket[func()] // at the gates of the slots and of the cores
 	stopped    bool
+	stormy     bool // see timeReads
 	// doing is the part of the outcome's Spent that has been growing since some time.
 	doing *float64
 	since float64
@@ -37,10 +41,19 @@ type task struct {
 	wanting bool
 }
 
-// holding is the bytes of tiles that a task fetches from one node.
+// holding is what a task takes from one node, in some parts.
 type holding struct {
-	node  int
-	bytes float64
+	node, parts int
+	bytes       float64
+}
+
+func addHolding(all []holding, node int, bytes float64) []holding {
+	at := slices.IndexFunc(all, func(h holding) bool { return h.node == node })
+	if at < 0 {
+		at, all = len(all), append(all, holding{node: node})
+	}
+	all[at].parts, all[at].bytes = all[at].parts+1, all[at].bytes+bytes
+	return all
 }
 
 func (d *driver) newTask(c *call, order worker.Order) *task {
@@ -63,11 +76,7 @@ func (t *task) findTiles() {
 		picks, offset := min(n, mostSources), t.random.Float64()
 		for k := range picks {
 			node := t.core.HolderFor(flow.Task{Stage: need.Stage, Index: need.From + int((float64(k)+offset)*float64(n)/float64(picks))}, t.node)
-			at := slices.IndexFunc(t.tiles, func(h holding) bool { return h.node == node })
-			if at < 0 {
-				at, t.tiles = len(t.tiles), append(t.tiles, holding{node: node})
-			}
-			t.tiles[at].bytes += float64(st.FetchBytes) / float64(st.Tasks) * float64(n) / float64(count*picks)
+			t.tiles = addHolding(t.tiles, node, float64(st.FetchBytes)/float64(st.Tasks)*float64(n)/float64(count*picks))
 		}
 	}
 }
@@ -80,7 +89,7 @@ func (t *task) begin() {
 	}
 	t.enter(&t.machine().slots, &t.slot, func() {
 		t.wantCore(false)
-		reads := piecesOf(t.program.Reads(t.order.Task)...)
+		reads := t.input.piecesOf(t.program.Reads(t.order.Task)...)
 		if t.turnTo(&t.outcome.Spent.Fetching); len(reads) > 0 {
 			t.turnTo(&t.outcome.Spent.Reading)
 		}
@@ -89,26 +98,60 @@ func (t *task) begin() {
 }
 
 func (t *task) takeIn(reads []pieceRead) {
-	t.transfer(&t.activity, t.compute, func(c charge) {
+	timed := t.timeReads(reads)
+	var patience *activity
+	arrived := func() {
+		if timed(); patience != nil {
+			t.cancel(patience)
+		}
+		t.compute()
+	}
+	if slices.ContainsFunc(t.tiles, func(h holding) bool { return h.node != t.node }) {
+		patience = t.after(slowAfter, t.complain)
+	}
+	t.transfer(&t.activity, arrived, func(c charge) {
 		for _, tiles := range t.tiles {
 			if t.machines[tiles.node].down {
 				t.outcome.Error, t.outcome.Holder = errs.From(errs.Unavailable.Errorf("node %d is down", tiles.node)), &tiles.node
 				return
 			}
 		}
+		var slivers []holding // which share requests
 		for _, read := range reads {
 			from, cached := t.home(read.piece)
 			if !cached {
 				from = t.holder(read.piece, t.node, t.order.Avoid)
 			}
-			if t.read(c, from, t.node, read.bytes); from == t.node {
+			if read.bytes > maxSliver {
+				t.read(c, from, t.node, read.bytes, 1)
+			} else {
+				slivers = addHolding(slivers, from, read.bytes)
+			}
+			if from == t.node {
 				t.outcome.OnDisk += duration(read.bytes / usual.Read / t.machine().disk.speed)
 			}
 		}
+		for _, h := range slivers {
+			t.read(c, h.node, t.node, h.bytes, t.requestsFor(h.parts))
+		}
 		for _, tiles := range t.tiles {
-			t.send(c, tiles.node, t.node, tiles.bytes)
+			requests := 1.0
+			if len(t.tiles) > mostMerged { // they then wait their turns, and merge
+				requests = min(1, max(1.0/mostMerged, tiles.bytes/fullRequest))
+			}
+			t.send(c, tiles.node, t.node, tiles.bytes, requests)
 		}
 	})
+}
+
+// complain tells the driver of the holders that the task still awaits, if most have answered.
+func (t *task) complain() {
+	late := slices.DeleteFunc(slices.Clone(t.tiles), func(h holding) bool { return h.node == t.node || !t.machines[h.node].owes(&t.activity) })
+	for _, h := range late {
+		if len(late) <= max(1, len(t.tiles)/5) {
+			t.post(dispatch.Complained{Task: t.order.Task, Node: t.node, Holder: h.node})
+		}
+	}
 }
 
 // taskSeconds returns a usual core's time for a task, with the writing of its own copy.
@@ -134,6 +177,9 @@ func (t *task) compute() {
 			spent.Preempted -= spent.Computing
 			t.wantCore(false)
 			t.leave(&m.cores, &t.seat)
+			if t.stage().Digests {
+				t.keepDigest()
+			}
 			t.store()
 		})
 	})

@@ -24,17 +24,20 @@ func (w *world) transfer(a *activity, then func(), move func(charge)) {
 	t.begin()
 }
 
-func (j *job) send(c charge, from, to int, bytes float64) {
+// send moves bytes between two nodes, in some number of requests.
+func (j *job) send(c charge, from, to int, bytes, requests float64) {
 	if a, b := j.machines[from], j.machines[to]; a != b {
-		j.result.Wire += bytes / float64(j.samples())
+		j.result.Wire += bytes / j.input.samples()
+		c(&a.cpu, requests*a.request)
+		c(&b.cpu, requests*b.request)
 		c.link(a, &a.out, bytes)
 		c.link(b, &b.in, bytes)
 	}
 }
 
-func (j *job) read(c charge, from, to int, bytes float64) {
+func (j *job) read(c charge, from, to int, bytes, requests float64) {
 	c.disk(j.machines[from], bytes, usual.Read)
-	j.send(c, from, to, bytes)
+	j.send(c, from, to, bytes, requests)
 }
 
 // holder picks the copy of a piece that a node reads: its own, or one that is not to be avoided, or one that is clearly less busy.
@@ -59,11 +62,11 @@ func (d *driver) holder(piece, reader int, avoid []int) int {
 // sendCopy stores a second copy of a node's rows on the next of its mirror nodes, and returns that.
 func (d *driver) sendCopy(c charge, from int, bytes float64, avoid []int) int {
 	m, to := d.machines[from], from
-	for tries := 0; to == from || d.machines[to].down || tries < d.Nodes && slices.Contains(avoid, to); tries++ {
+	for tries := 0; to == from || d.machines[to].down || tries < d.Nodes && (to < d.Seats || slices.Contains(avoid, to)); tries++ {
 		m.copiesSent++
 		to = (from + d.Nodes/2 + m.copiesSent%min(d.Nodes, mirrorNodes) + tries/mirrorNodes*mirrorNodes) % d.Nodes
 	}
-	d.send(c, from, to, bytes)
+	d.send(c, from, to, bytes, 1)
 	c.disk(d.machines[to], bytes, usual.Write)
 	return to
 }

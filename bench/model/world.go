@@ -10,6 +10,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/load"
 	"github.com/kestrel-ridge/chirpdb/internal/job/admit"
+	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
 	"github.com/kestrel-ridge/chirpdb/internal/job/schedule"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 )
@@ -27,13 +28,15 @@ type world struct {
 	clock
 	random      *rand.Rand
 	mix         mix
+	first       *input // the first user's own
 	machines    []*machine
 	racks       schedule.Racks
 	jobs        []*job // unfinished
 	transfers   []*transfer
 	lag         admit.Lag
 	caches      *admit.Caches
-	hogsAt      float64 // when the late hogs start; set by the first job
+	busy        [][]float64 // by reading and node: see watchProcessors
+	hogsAt      float64     // when the late hogs start; set by the first job
 	submissions int
 	results     []Result
 	err         error
@@ -41,8 +44,12 @@ type world struct {
 
 // simulate returns the results of a case's jobs, in the order in which they ended.
 func simulate(c Case) ([]Result, error) {
+	if c.Traffic != nil {
+		return play(c)
+	}
 	w := newWorld(c)
-	err := w.run()
+	w.seatUsers()
+	err := w.run(c.Users * c.Repeats)
 	if err == nil && c.Rivals {
 		err = w.results[0].race(c.rivals())
 	}
@@ -51,8 +58,9 @@ func simulate(c Case) ([]Result, error) {
 	}
 	unharmed := w.results[0].Seconds
 	w = newWorld(c)
+	w.seatUsers()
 	w.after(c.CrashAt*(unharmed-overhead), w.crash)
-	if err := w.run(); err != nil {
+	if err := w.run(c.Users * c.Repeats); err != nil {
 		return nil, err
 	}
 	w.results[0].Unharmed = unharmed
@@ -78,10 +86,18 @@ func (r *Result) race(rivals []Case) error {
 func newWorld(c Case) *world {
 	w := &world{Case: c, clock: newClock(), racks: schedule.Racks{}, random: rand.New(rand.NewPCG(c.Seed, 1)), caches: admit.NewCaches(replica.CacheLasts)}
 	w.mix = mix{rand.New(rand.NewPCG(c.Seed, 2)), map[string]*input{}}
-	first := place(c, "0", w.random)
+	if c.Traffic == nil {
+		w.first = place(c, "0", w.random)
+	}
 	for node := range c.Nodes {
 		w.machines = append(w.machines, newMachine(node, w.random))
 	}
+	return w
+}
+
+// seatUsers gives each user a signal and a first job.
+func (w *world) seatUsers() {
+	c, first := w.Case, w.first
 	for k := 0; k < c.Nodes && c.Racks > 0; k++ {
 		w.racks[first.ring[k]] = fmt.Sprint(k % c.Racks)
 	}
@@ -90,27 +106,40 @@ func newWorld(c Case) *world {
 	if holder := first.pieces[len(first.pieces)/2].Nodes[0]; !slices.Contains(afflicted, holder) {
 		afflicted[0] = holder
 	}
-	for _, node := range afflicted {
-		w.machines[node].afflict(c.Load)
-	}
-	if c.Rough {
-		w.roughen()
-	}
+	w.afflict(afflicted)
 	inputs := []*input{first}
 	for user := 1; user < c.Users; user++ {
 		inputs = append(inputs, place(c, fmt.Sprint(user), w.random))
 	}
 	for i, in := range inputs {
-		for burst := 0; burst == 0 || c.Burst > 0 && burst < c.Repeats; burst++ {
-			w.after(float64(burst)*c.Burst+float64(i)*arrivalGap, func() { w.submit(in.name, in) })
-		}
+		w.after(float64(i)*arrivalGap, func() { w.submit(in.name, in) })
 	}
-	return w
 }
 
-func (w *world) run() error {
-	for w.err == nil && len(w.results) < w.Users*w.Repeats {
-		if w.step(); w.now > giveUp {
+// afflict gives some nodes the case's load, and all of them its roughness.
+func (w *world) afflict(nodes []int) {
+	for _, node := range nodes {
+		w.machines[node].afflict(w.Load)
+	}
+	if w.Rough {
+		w.roughen()
+	}
+}
+
+// relieve ends a hog that the planner was told of.
+func (w *world) relieve(m *machine) {
+	w.slow(&m.cpu, m.report.CPU)
+	m.report.CPU = 1
+}
+
+// run goes on until so many jobs have ended.
+func (w *world) run(jobs int) error {
+	deadline := w.now + giveUp
+	if w.Traffic != nil {
+		deadline += w.Traffic.Span
+	}
+	for w.err == nil && len(w.results) < jobs {
+		if w.step(); w.now > deadline {
 			w.err = fmt.Errorf("a job had not ended after %d s", giveUp)
 		}
 	}
@@ -129,8 +158,15 @@ func secondsOf(date time.Time) float64 { return float64(date.UnixNano()) / 1e9 }
 
 // Reachable implements dispatch.Cluster, as do the next three.
 func (w *world) Reachable(node int) bool   { return !w.machines[node].down }
-func (w *world) Spared() []int             { return nil }
 func (w *world) FailedDisks() map[int]bool { return nil }
+
+func (w *world) Spared() []int {
+	seats := make([]int, w.Seats)
+	for node := range seats {
+		seats[node] = node
+	}
+	return plan.Spared(seats, w.Nodes, cores)
+}
 
 func (w *world) Up() (nodes []int) {
 	for _, report := range w.reports() {
@@ -149,12 +185,18 @@ func (w *world) reports() (reports []load.Report) {
 	return reports
 }
 
-// submit prices a user's next job, on their own input unless the case is Mixed, and gives it to the admitter.
+// submit makes a user's next job, on their own input unless the case is Mixed.
 func (w *world) submit(user string, in *input) {
 	j := &job{world: w, Case: w.Case, user: user, input: in, submitted: w.now}
 	if w.submissions++; w.Mixed {
 		j.Case, j.input = w.mix.draw(w.Case)
 	}
+	j.args = j.Case.args()
+	w.offer(j)
+}
+
+// offer prices a job, and gives it to the admitter.
+func (w *world) offer(j *job) {
 	if err := j.price(); err != nil {
 		w.err = err
 		return
@@ -207,7 +249,7 @@ func (w *world) end(j *job) {
 	w.results = append(w.results, j.result)
 	w.jobs = slices.DeleteFunc(w.jobs, func(other *job) bool { return other == j })
 	w.startJobs()
-	if w.Burst == 0 && w.Mixed && w.submissions < w.Users*w.Repeats || !w.Mixed && j.input.uses < w.Repeats {
+	if w.Mixed && w.submissions < w.Users*w.Repeats || !w.Mixed && j.input.uses < w.Repeats {
 		w.submit(j.user, j.input)
 	}
 }
