@@ -25,6 +25,16 @@ var WildRules = [...]struct {
 	Most  int
 }{{256, 8}, {1 << 16, 4096}}
 
+// From definition 5 on, if a part has too many for the first rule, those of its values are wild too that are over LoneWildRatio times
+// most of the LoneWildReach values on each side, as a giant pulse's are not. That is so only if they are no more than the last rule's Most.
+const (
+	LoneWildRatio = 64
+	LoneWildReach = 16
+)
+
+// FindsLoneWildSamples reports whether that applies.
+func (r *Recipe) FindsLoneWildSamples() bool { return r.Args.Definition >= faithfulDefinition }
+
 // FindsDropouts reports whether the job takes dropouts for gaps. No 2-bit sample is zero.
 func (r *Recipe) FindsDropouts() bool {
 	stored, _ := r.Stored(r.Input.Range(0, 1))
@@ -34,7 +44,7 @@ func (r *Recipe) FindsDropouts() bool {
 // SilencesDropouts reports whether they are zeros before any filter, through which a wild sample would ring.
 func (r *Recipe) SilencesDropouts() bool {
 	stored, _ := r.Stored(r.Input.Range(0, 1))
-	return r.FindsDropouts() && stored.Coding.Bits == 32
+	return r.FindsDropouts() && stored.Coding.Bits == 32 || r.searchesWideSamples()
 }
 
 // Narrows reports whether the Input is a part of one stored channel's band.

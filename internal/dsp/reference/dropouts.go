@@ -71,7 +71,7 @@ func (j *job) dropouts(ctx context.Context, channel int, cell int64) (gaps []sig
 			if err := j.storedSource(skipped+box.Stream+pol)(ctx, first+from, samples); err != nil {
 				return nil, err
 			}
-			zeros, wild := lostSamples(samples, stored.Coding, from)
+			zeros, wild := lostSamples(samples, stored.Coding, from, r.FindsLoneWildSamples())
 			pols[pol], lost = union(append(pols[pol], zeros...)), append(lost, wild...)
 		}
 	}
@@ -113,7 +113,7 @@ func loneRuns(zeros, shared []stretch, rate float64) (brief []stretch, all int64
 }
 
 // lostSamples returns the runs of zeros among some samples that are too long for chance, and the wild ones, given the number of the first.
-func lostSamples(samples []complex128, coding signal.Coding, first int64) (runs, wild []stretch) {
+func lostSamples(samples []complex128, coding signal.Coding, first int64, lone bool) (runs, wild []stretch) {
 	var values []float64
 	for i, v := range samples {
 		if values = append(values, []float64{real(v), imag(v)}[:coding.Values()]...); v == 0 {
@@ -132,26 +132,34 @@ func lostSamples(samples []complex128, coding signal.Coding, first int64) (runs,
 		n := float64((s.to - s.from) * coding.Values())
 		return n < float64(min(recipe.SureDropout, len(values))) && math.Pow(followed/max(seen, 1), n) > recipe.DropoutChance
 	})
-	return runs, wildSamples(values, coding, first)
+	return runs, wildSamples(values, coding, first, lone)
 }
 
 // wildSamples returns the samples of any few values that dwarf the rest.
-func wildSamples(values []float64, coding signal.Coding, first int64) []stretch {
+func wildSamples(values []float64, coding signal.Coding, first int64, lone bool) []stretch {
 	var squares []float64
 	for _, v := range within(slices.DeleteFunc(slices.Clone(values), func(v float64) bool { return v == 0 }), 0, recipe.DropoutSample) {
 		squares = append(squares, v*v)
 	}
 	slices.Sort(squares)
-	for _, rule := range recipe.WildRules {
+	var alone []stretch
+	for k, rule := range recipe.WildRules {
 		var wild []stretch
 		for i, v := range values {
 			if at := first + int64(i)/coding.Values(); v != 0 && v*v > rule.Ratio*rule.Ratio*squares[len(squares)/2] {
 				wild = append(wild, stretch{at, at + 1})
+				near := slices.DeleteFunc(slices.Clone(within(values, i-recipe.LoneWildReach, i+recipe.LoneWildReach+1)), func(v float64) bool { return v == 0 })
+				if n := len(near); lone && k == 0 && 2*len(slices.DeleteFunc(near, func(other float64) bool { return recipe.LoneWildRatio*math.Abs(other) >= math.Abs(v) })) > n {
+					alone = append(alone, stretch{at, at + 1})
+				}
 			}
 		}
+		if len(alone) > recipe.WildRules[1].Most {
+			alone = nil
+		}
 		if len(wild) <= rule.Most {
-			return wild
+			return append(wild, alone...)
 		}
 	}
-	return nil
+	return alone
 }

@@ -46,7 +46,7 @@ func findDropouts(ctx context.Context, r *recipe.Recipe, env flow.Env, cell sign
 				runs[i] = appendZeroRuns(runs[i], signal.As[int8](row), coding.Values(), from)
 			} else {
 				runs[i] = appendZeroRuns(runs[i], signal.As[float32](row), coding.Values(), from)
-				wild[i/stored.NPol] = append(wild[i/stored.NPol], wildSamples(signal.As[float32](row), coding.Values(), from)...)
+				wild[i/stored.NPol] = append(wild[i/stored.NPol], wildSamples(signal.As[float32](row), coding.Values(), from, r.FindsLoneWildSamples())...)
 			}
 		}
 	}
@@ -82,7 +82,7 @@ func Silence(ctx context.Context, box signal.Box, samples []byte) error {
 			g.From, g.To = s.From, s.To
 		}
 		if _, meets := g.Clip(box); meets {
-			g.Clear(samples, box, stored.Coding.Bytes(1))
+			g.Clear(samples, box, stored.Coding.Plain().Bytes(1))
 		}
 	}
 	return err
@@ -147,7 +147,7 @@ func leastRun[T int8 | float32](values []T) int64 {
 }
 
 // wildSamples returns the samples that have wild values, which 8 bits can't hold.
-func wildSamples(values []float32, each, first int64) []span {
+func wildSamples(values []float32, each, first int64, lone bool) []span {
 	sizes := make([]float64, 0, recipe.DropoutSample)
 	for i := 0; i < len(values) && len(sizes) < cap(sizes); i++ {
 		if values[i] != 0 {
@@ -157,18 +157,40 @@ func wildSamples(values []float32, each, first int64) []span {
 	if slices.Sort(sizes); len(sizes) == 0 {
 		return nil
 	}
-	for _, rule := range recipe.WildRules {
-		var wild []span
-		limit := rule.Ratio * sizes[len(sizes)/2]
-		for i := 0; i < len(values) && len(wild) <= rule.Most; i++ {
-			if math.Abs(float64(values[i])) > limit {
+	over := func(ratio float64, most int, alone bool) (wild []span, few bool) {
+		limit := ratio * sizes[len(sizes)/2]
+		for i := 0; i < len(values) && len(wild) <= most; i++ {
+			if math.Abs(float64(values[i])) > limit && (!alone || standsAlone(values, i)) {
 				sample := first + int64(i)/each
 				wild = append(wild, span{From: sample, To: sample + 1})
 			}
 		}
-		if len(wild) <= rule.Most {
-			return wild
+		if len(wild) > most {
+			return nil, false
+		}
+		return wild, true
+	}
+	large, huge := recipe.WildRules[0], recipe.WildRules[1]
+	wild, few := over(large.Ratio, large.Most, false)
+	if few {
+		return wild
+	}
+	if lone {
+		wild, _ = over(large.Ratio, huge.Most, true)
+	}
+	others, _ := over(huge.Ratio, huge.Most, false)
+	return append(wild, others...)
+}
+
+// standsAlone reports whether a value dwarfs most of those around it. Zeros are lost samples, and so don't count.
+func standsAlone(values []float32, at int) bool {
+	lead, limit := 0, math.Abs(float64(values[at]))/recipe.LoneWildRatio
+	for _, v := range values[max(0, at-recipe.LoneWildReach):min(at+recipe.LoneWildReach+1, len(values))] {
+		if size := math.Abs(float64(v)); size >= limit {
+			lead--
+		} else if size > 0 {
+			lead++
 		}
 	}
-	return nil
+	return lead > 0
 }

@@ -53,7 +53,7 @@
 //   - A guard is a blank. But if frames are dropped it is not set to zero, the cell's impulses have guards too, and each g after the first
 //     stands for 6 frames.
 //   - The filter takes the whole input, zero beyond its ends, through each cell's response. 2-bit levels are set first.
-//     In floats, dropouts are zero before it, and before a band within a channel is taken.
+//     In floats, and from definition 5 on in 16 bits, dropouts are zero before it, and before a band within a channel is taken.
 //     Either runs in float64 where its input has over 100,000 times the power of the quietest block that it leaves (precise.go).
 //   - In a filterbank or profile, a stop band takes the share of a channel's noise that the response removes from its
 //     window. That loss is spread evenly over the part of the channel's band that it covers, measured in noise.
