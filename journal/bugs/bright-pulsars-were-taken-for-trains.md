@@ -29,5 +29,5 @@ These are synthetic filterbanks. The rules were tuned on all but the second tria
 
 ## Left
 
-Impulses that overlap in two or three neighbouring strips are, in an outline, just what a pulse in those strips is. To take them would take real pulses too, so they can still give a row: `TestNarrowTrainsThatKeepInStepGiveNoRow` is expected to fail.
+Impulses that overlap in two or three neighbouring strips are, in an outline, just what a pulse in those strips is. To take them would take real pulses too, so they can still give a row: `TestNarrowTrainsThatKeepInStepGiveNoRow` is expected to fail. [A later attempt](trains-that-make-a-stair.md) halved such rows.
 A pulse is still lost if it is like the trains around it, and sweeps by no more than a few times its width. Among three such trains, 5 to 7 of 8 were found, where 6 to 8 had been.

@@ -21,6 +21,8 @@ const (
 	sweepLinks, raggedLengths = 2, 4
 	// An impulse of blindingDeviations and blindingLinks needs no train, if it is blindingLengths times as long as its sweep over the band.
 	blindingDeviations, blindingLinks, blindingLengths = 24, 7, 8
+	// From definition 5 on, sparkDeviations and sparkLinks will do, since such a spark hides a pulse that crosses it.
+	sparkDeviations, sparkLinks = 8, 2
 	// A flash is no part of an impulse if it is crossingLengths times as long as those.
 	crossingLengths = 3
 	// Flashes are sharp if they last under sharpShare of an impulse's spread, with any neighbours that are within holeShare of that.
@@ -168,7 +170,10 @@ func (c chain) crosses(strip int) bool {
 }
 
 // blinds reports whether a chain is so bright that it spoils its cell alone, and so straight that it can't be a pulse.
-func (c chain) blinds() bool {
+func (c chain) blinds(s *recipe.PulseSearch) bool {
+	if s.Faithful { // noise, or a pulse that crosses it, can move one edge by a sample
+		return c.links >= sparkLinks && c.deviations > sparkDeviations && !c.sweeps() && (c.lag <= 1 || !c.tilts(blindingLengths))
+	}
 	return c.links >= blindingLinks && c.deviations > blindingDeviations && !c.sweeps() && !c.tilts(blindingLengths)
 }
 

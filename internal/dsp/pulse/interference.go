@@ -15,7 +15,8 @@ import (
 //   - the channels that stand far above their neighbours;
 //   - the band in which it is brightest, if that is a small part of the whole, and shows no dispersion.
 //
-// It is genuine if what is left still passes the threshold, and is half of its sum or more.
+// It is genuine if what is left still passes the threshold, and is half of its sum or more. If it then has the treads of a stair (stairs.go),
+// it must pass the threshold without those too, and without any band that shows no dispersion.
 
 const (
 	// glareWidths is how many times the widest boxcar glare may be. A slow change of gain then outshines its hits.
@@ -149,11 +150,17 @@ func (j *judge) genuine(h *Hit) (bool, error) {
 	if j.KeepInterference {
 		return true, nil
 	}
-	sums, least := withoutOutliers(j.sums, outlierDeviations*j.deviation(1, int(h.Width))), max(j.least[slices.Index(j.widths, int(h.Width))], h.Sum/2)
+	sums, least := withoutOutliers(j.sums, outlierDeviations*j.deviation(1, int(h.Width))), j.least[slices.Index(j.widths, int(h.Width))]
+	return j.outlasts(*h, sums, max(least, h.Sum/2), j.live/widestBand) && (!j.clearTreads(*h, sums) || j.outlasts(*h, sums, least, len(sums))), nil
+}
+
+// outlasts clears a candidate's sums in its brightest band, and then the next, until one shows dispersion or has over so many channels.
+// It reports whether what is left adds up to some least.
+func (j *judge) outlasts(h Hit, sums []int32, least int32, widest int) bool {
 	for {
 		band, left := j.brightestBand(sums)
-		if left < least || widestBand*band.channels > j.live || j.dispersed(*h, band) || j.tilted(*h, band, sums) {
-			return left >= least, nil
+		if left < least || band.channels > widest || j.dispersed(h, band) || j.tilted(h, band, sums) {
+			return left >= least
 		}
 		clear(sums[band.first:][:band.channels])
 	}
@@ -269,10 +276,15 @@ func (j *judge) tilted(h Hit, b band, sums []int32) bool {
 	return tilt > leastDeviations*math.Sqrt(variance)
 }
 
-// sum adds up some levels of one channel.
-func (j *judge) sum(channel int, from, n int64) (sum int64) {
+// levels returns some of one channel's.
+func (j *judge) levels(channel int, from, n int64) []int16 {
 	size := len(j.groups[0].unitDelays)
-	for _, level := range j.groups[channel/size].from(channel%size, from)[:n] {
+	return j.groups[channel/size].from(channel%size, from)[:n]
+}
+
+// sum adds them up.
+func (j *judge) sum(channel int, from, n int64) (sum int64) {
+	for _, level := range j.levels(channel, from, n) {
 		sum += int64(level)
 	}
 	return sum

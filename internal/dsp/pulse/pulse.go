@@ -4,7 +4,7 @@
 // trains of impulses (flashes.go, lean.go, trains.go), sparks and dropouts (marks.go). Its power becomes small whole numbers, the
 // levels (levels.go). Every later sum is of integers, so it is the same however the work is cut and whichever
 // kernels run. Levels are summed along each trial DM in two stages (plan.go, series.go). The boxcars of a series that pass
-// the threshold are its hits (block.go). Those that aren't interference (interference.go) are sifted to one for each pulse,
+// the threshold are its hits (block.go). Those that aren't interference (interference.go, stairs.go) are sifted to one for each pulse,
 // first within a block and then over all blocks (sift.go).
 //
 // Channels are numbered from the highest frequency down, and times are samples of the filterbank.

@@ -123,7 +123,7 @@ func (t *trainFinder) takes(strip int, c chain, l lean) bool {
 	}
 	impulse, doubtful := judgeFlash(t.PulseSearch, t.flashes, strip, c)
 	f, own := c.flashes[strip], t.trains[strip]
-	return (impulse || doubtful) && !l.leans() && (c.blinds() || f.to-f.from <= own.longest && f.deviations >= own.faintest)
+	return (impulse || doubtful) && !l.leans() && (c.blinds(t.PulseSearch) || f.to-f.from <= own.longest && f.deviations >= own.faintest)
 }
 
 // find returns the Blanks of the cell [from, to), and the swept mark at each point that has a pulse which leans.

@@ -85,6 +85,8 @@ type PulseSearch struct {
 	Echo int64
 	// Strict is false for the first definition of a search, in which all cells were regular, a thin one was dead, and a flooded one's mean stood for its noise.
 	Strict bool
+	// Faithful is false for the definitions in which a stair of impulses could pass for a pulse, and only a very bright, broad impulse was left out alone.
+	Faithful bool
 	// MarksSparks says that bright, undispersed samples are left out.
 	MarksSparks bool
 	// WidestImpulse is the most samples that one may have, in a train that is left out of a part of the band.
@@ -217,7 +219,7 @@ func resolveSearch(args Args, input signal.Meta, response *signal.Meta) (*Recipe
 		}
 	}
 	s.Searching, s.Noise, s.Interval = args.Searching, grid.noise(), 1/whole.Rate
-	s.LeastMean, s.Strict = leastMeanPower(input.Coding), args.Definition >= strictDefinition
+	s.LeastMean, s.Strict, s.Faithful = leastMeanPower(input.Coding), args.Definition >= strictDefinition, args.Definition >= faithfulDefinition
 	if err := cmp.Or(s.setDelays(whole, referenceMHz), s.setWidths(whole)); err != nil {
 		return nil, err
 	}

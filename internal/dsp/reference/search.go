@@ -245,17 +245,22 @@ func (b *block) isInterference(h boxcar, glare map[int]float64) bool {
 			}
 		}
 	}
-	left, noise := 0, 5*recipe.LevelsPerDeviation*math.Sqrt(b.variance(h.width))
+	noise := 5 * recipe.LevelsPerDeviation * math.Sqrt(b.variance(h.width))
 	kept := make([]int, len(sums))
 	for channel, sum := range sums {
 		near := slices.Sorted(slices.Values(within(sums, channel-4, channel+5)))
 		if float64(sum-4*max(0, near[len(near)/2])) <= noise {
-			kept[channel], left = sum, left+sum
+			kept[channel] = sum
 		}
 	}
-	for left >= h.least && left >= h.sum/2 {
+	return b.fades(h, kept, max(h.least, h.sum/2), b.live/2) || b.clearTreads(h, kept) && b.fades(h, kept, h.least, len(kept))
+}
+
+// fades reports whether a hit's sums fall under some least, as its undispersed bands of up to so many channels are cleared.
+func (b *block) fades(h boxcar, kept []int, least, widest int) bool {
+	for left := runningTotals(kept)[len(kept)]; left >= least; {
 		first, n, sum := b.brightestBand(kept)
-		if 2*n > b.live || b.showsDispersion(h, first, n, sum) || b.tilt(h, first, kept[first:first+n]) > 3 {
+		if n > widest || b.showsDispersion(h, first, n, sum) || b.tilt(h, first, kept[first:first+n]) > 3 {
 			return false
 		}
 		clear(kept[first : first+n])

@@ -92,9 +92,9 @@ func describeChain(chain []flash) (deviations, length, lag float64) {
 	return deviations / float64(len(chain)), length / float64(len(chain)), lag
 }
 
-func chainBlinds(chain []flash) bool {
+func chainBlinds(chain []flash, faithful bool) bool {
 	deviations, length, lag := describeChain(chain)
-	return len(chain) >= 8 && deviations > 24 && !chainSweeps(chain) && 16*lag/float64(len(chain)) < length/8
+	return (len(chain) >= 8 && deviations > 24 || faithful && len(chain) >= 3 && deviations > 8) && !chainSweeps(chain) && (16*lag/float64(len(chain)) < length/8 || faithful && lag <= 0.5)
 }
 
 // chainSteps counts the links at which its flashes begin later, less those at which they begin earlier, the same of their ends, and the links that are level.

@@ -146,7 +146,7 @@ func (o *outline) trains(dm float64) (samples [][]int64, swept []bool) {
 	for _, f := range slices.Concat(flashes...) {
 		chain, t, slanted := f.chain(flashes), trains[f.strip], slants[f].deviations > 3
 		_, suspect := o.judge(flashes, f)
-		taken := suspect && !slanted && (chainBlinds(chain) || f.to-f.from <= t.longest && f.deviations >= t.faintest)
+		taken := suspect && !slanted && (chainBlinds(chain, o.search.Faithful) || f.to-f.from <= t.longest && f.deviations >= t.faintest)
 		if n := f.to - f.from; !inPulsar[f] && !f.sharp && !f.crosses(chain) && (taken || explained(chain, slants[f], trains)) {
 			for _, link := range chain {
 				wing := (link.to - link.from) / 8
