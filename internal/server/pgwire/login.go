@@ -1,12 +1,15 @@
 package pgwire
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"crypto/tls"
+	"encoding/binary"
 	"errors"
 	"io"
 	"log/slog"
+	"maps"
 	"regexp"
 	"slices"
 	"strings"
@@ -31,9 +34,9 @@ const asyncpgEncoding = "'utf-8'"
 // in clear text, as older clients send it, and ends the connection with io.EOF.
 func (c *conn) greet(ctx context.Context) (*pgproto3.StartupMessage, error) {
 	for {
-		message, err := c.backend.ReceiveStartupMessage()
+		message, err := c.receiveStartup()
 		if err != nil {
-			return nil, unreadable(err)
+			return nil, err
 		}
 		_, secure := c.socket.(*tls.Conn)
 		switch m := message.(type) {
@@ -54,7 +57,7 @@ func (c *conn) greet(ctx context.Context) (*pgproto3.StartupMessage, error) {
 			}
 			if _, err = c.socket.Write([]byte{'S'}); err == nil {
 				socket := tls.Server(c.socket, c.server.tls)
-				c.attach(socket, socket, maxLoginMessage) // drops whatever was sent ahead in clear text
+				c.attach(socket, socket, maxLoginMessage)
 				err = unreadable(socket.HandshakeContext(ctx))
 			}
 		default:
@@ -64,6 +67,28 @@ func (c *conn) greet(ctx context.Context) (*pgproto3.StartupMessage, error) {
 			return nil, err
 		}
 	}
+}
+
+// receiveStartup reads a message that may open a connection. A startup message may ask for any minor version of the
+// protocol, and all have one layout. pgproto3 reads only the versions that it knows, so it is shown 3.0.
+func (c *conn) receiveStartup() (pgproto3.FrontendMessage, error) {
+	const ourMajor, requestMajor = 3, 1234 // the second marks a request to encrypt or to cancel
+	head := make([]byte, 8)
+	if _, err := io.ReadFull(c.socket, head); err != nil {
+		return nil, unreadable(err)
+	}
+	length, version := binary.BigEndian.Uint32(head), binary.BigEndian.Uint32(head[4:])
+	if major := version >> 16; major == ourMajor {
+		binary.BigEndian.PutUint32(head[4:], pgproto3.ProtocolVersion30)
+	} else if major != requestMajor && length <= maxLoginMessage {
+		return nil, pg.Unsupported.Errorf("unsupported frontend protocol %d.%d: server supports 3.0 to 3.0", major, uint16(version))
+	}
+	c.attach(c.socket, io.MultiReader(bytes.NewReader(head), c.socket), maxLoginMessage)
+	message, err := c.backend.ReceiveStartupMessage()
+	if startup, ok := message.(*pgproto3.StartupMessage); ok {
+		startup.ProtocolVersion = version
+	}
+	return message, unreadable(err)
 }
 
 // checkServing fails if this node can't reach the catalog, and so could let nobody in. asyncpg tries its next node only if it is turned
@@ -96,7 +121,7 @@ func (c *conn) login(ctx context.Context) error {
 		return err
 	}
 	var unknown []string
-	for name := range startup.Parameters {
+	for _, name := range slices.Sorted(maps.Keys(startup.Parameters)) {
 		if strings.HasPrefix(name, "_pq_.") {
 			unknown = append(unknown, name)
 		}

@@ -21,7 +21,7 @@ import (
 const Database = "chirpdb"
 
 // serverVersion is that of the PostgreSQL whose answers ours are compared with.
-const serverVersion = "15.0"
+const serverVersion, serverVersionNumber = "15.0", "150000"
 
 // The states of a session, as the protocol spells them.
 const (
@@ -166,18 +166,25 @@ func command(tag string, do func(ctx context.Context) error) *Statement {
 	}}
 }
 
-func (p *parser) begin() *Statement {
-	p.OneOf("transaction", "work")
-	readOnly := false
+// transactionModes reads the rest of a statement, and returns the value that it gives to readOnlySetting, if any.
+func (p *parser) transactionModes() (readOnly string) {
 	for p.Peek(0).Kind != pg.End {
 		switch {
 		case p.Accept("read", "only"):
-			readOnly = true
-		case p.Accept("read", "write"), p.Accept("isolation", "level", "read", "committed"), p.Accept(","):
+			readOnly = "on"
+		case p.Accept("read", "write"):
+			readOnly = "off"
+		case p.Accept("isolation", "level", "read", "committed"), p.Accept(","):
 		default:
 			p.Fail(pg.Unsupported, "the only isolation level is READ COMMITTED: name a version, as in 'NAME@3', to read the same data twice")
 		}
 	}
+	return readOnly
+}
+
+func (p *parser) begin() *Statement {
+	p.OneOf("transaction", "work")
+	readOnly := p.transactionModes() == "on"
 	return command("BEGIN", func(context.Context) error {
 		if p.block.state == idle {
 			p.block.state = inBlock

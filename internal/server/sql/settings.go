@@ -18,8 +18,17 @@ var Settings = map[string]string{
 // changeable are the other settings, with their defaults.
 var changeable = map[string]string{"statement_timeout": "0", "application_name": "", "extra_float_digits": "1"}
 
+// unreported are the rest, which a client must ask for.
+var unreported = map[string]string{
+	"transaction_isolation": "read committed", "default_transaction_isolation": "read committed", readOnlySetting: "off",
+	"search_path": "public", "server_version_num": serverVersionNumber,
+}
+
+// readOnlySetting is on in a read-only transaction. JDBC and pgx choose among several hosts by it.
+const readOnlySetting = "transaction_read_only"
+
 func defaultOf(name string) string {
-	for _, known := range []map[string]string{Settings, changeable, {"transaction_isolation": "read committed", "search_path": "public"}} {
+	for _, known := range []map[string]string{Settings, changeable, unreported} {
 		for key, value := range known {
 			if strings.EqualFold(key, name) {
 				return value
@@ -37,6 +46,13 @@ func (s *Session) Set(name, value string) (err error) {
 	_, free := changeable[name]
 	plain := strings.NewReplacer("-", "", " ", "", ",MDY", "", ", MDY", "")
 	switch {
+	case name == readOnlySetting:
+		readOnly := pg.Bool.Parse(value).(bool)
+		if s.block.readOnly && !readOnly {
+			return pg.InTransaction.Errorf("a read-only transaction stays so: end it, and begin another")
+		}
+		s.block.readOnly = readOnly
+		return nil
 	case name == "statement_timeout":
 		text := value
 		if strings.Trim(text, "0123456789.") == "" {
@@ -57,6 +73,9 @@ func (s *Session) Set(name, value string) (err error) {
 
 // Configure applies a setting that was given on connecting.
 func (s *Session) Configure(name, value string) error {
+	if name == readOnlySetting { // which would end with the first transaction
+		name = "default_" + name
+	}
 	s.initial[name] = value
 	return s.Set(name, value)
 }
@@ -81,8 +100,22 @@ func (p *parser) settingName() string {
 }
 
 func (p *parser) set() *Statement {
-	p.Accept("session")
-	name := p.settingName()
+	name := ""
+	if p.Accept("session", "characteristics", "as", "transaction") {
+		name = "default_" + readOnlySetting
+	} else if p.Accept("session"); p.Accept("transaction") {
+		name = readOnlySetting
+	}
+	if name != "" {
+		readOnly := p.transactionModes()
+		return command("SET", func(context.Context) error {
+			if readOnly == "" {
+				return nil
+			}
+			return p.Set(name, readOnly)
+		})
+	}
+	name = p.settingName()
 	p.OneOf("=", "to")
 	if p.Accept("default") {
 		return command("SET", func(context.Context) error { return p.restore(name) })
@@ -116,7 +149,9 @@ func (p *parser) show() *Statement {
 	name := p.settingName()
 	return p.action("SHOW", []pg.Column{{Name: name, Type: pg.Text}}, func(_ context.Context, _ []any, emit emitter) error {
 		value, ok := p.settings[name]
-		if !ok {
+		if name == readOnlySetting && p.block.readOnly {
+			value = "on"
+		} else if !ok {
 			value = defaultOf(name)
 		}
 		emit(value)

@@ -38,7 +38,7 @@ func TestSQL(t *testing.T) {
 		{"jobs", s.jobs}, {"views", s.views}, {"errors", s.errors}, {"names", s.names}, {"transactions", s.transactions},
 		{"values", s.values}, {"options", s.options}, {"asyncpg", s.asyncpg}, {"range by asyncpg", s.asyncpgRange}, {"column order", s.columnOrder},
 		{"portals", s.portals}, {"cancel", s.cancel}, {"startup", s.startup}, {"logins", s.logins}, {"owners", s.owners},
-		{"scans", s.scans}, {"gaps", s.gaps}, {"one version", s.oneVersion}, {"psql", s.psql}, {"psycopg", s.psycopg}, {"command", s.command},
+		{"scans", s.scans}, {"gaps", s.gaps}, {"one version", s.oneVersion}, {"psql", s.psql}, {"psycopg", s.psycopg}, {"JDBC", s.jdbc}, {"command", s.command},
 		{"observations", s.observations}, {"night", s.night}, {"one revision", s.oneRevision}, {"outer joins", s.outerJoins},
 		{"many conditions", s.manyConditions}, {"postgres", s.postgres},
 		{"drops what it saw", s.dropsWhatItSaw}, {"cancelled script", s.cancelledScript},

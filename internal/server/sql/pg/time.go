@@ -43,7 +43,9 @@ func formatTimestamp(micros int64) string {
 
 var (
 	intervalPart = regexp.MustCompile(`^([-+]?)(?:(\d+):([0-5]\d)(?::([0-5]\d(?:\.\d+)?))?|([\d.]+) *([a-z]+)) *`)
-	units        = map[string]int64{
+	// noMonths is how JDBC, among others, begins an interval that has none.
+	noMonths = regexp.MustCompile(`^(?:0+ *(?:years?|mons?|months?) +)+`)
+	units    = map[string]int64{
 		"us": 1, "microsecond": 1, "ms": 1000, "millisecond": 1000, "s": Second, "sec": Second, "second": Second,
 		"m": Minute, "min": Minute, "minute": Minute, "h": Hour, "hour": Hour, "d": Day, "day": Day, "week": 7 * Day,
 	}
@@ -59,7 +61,7 @@ func ParseSeconds(text string) float64 {
 // exactMicros refuses months and years, which have no fixed length.
 func exactMicros(text string) Decimal {
 	total := DecimalOf(0)
-	for rest, first := foldASCII(text), true; first || rest != ""; first = false {
+	for rest, first := noMonths.ReplaceAllString(foldASCII(text), ""), true; first || rest != ""; first = false {
 		part := intervalPart.FindStringSubmatch(rest)
 		if part == nil || part[6] != "" && unitOf(part[6]) == 0 {
 			BadDatetime.Raise("%.40q is not an interval such as '90 minutes' or '2 days 03:00:00'; the longest unit is the week", text)

@@ -13,6 +13,10 @@ var elements = &Table{Name: "elements", Columns: make([]pg.Column, 1), Args: []p
 func (t *translator) anyOf(left value) value {
 	if t.Expect("("); t.Accept("array", "[") {
 		return t.among(left, "]", ")")
+	} else if path := t.searchPath(); path != nil {
+		t.Expect(")")
+		all := t.unify(pg.NoFunction, append([]value{left}, path...)...)
+		return t.computed(pg.Bool, "%s IN (%s)", all[0], commas(all[1:]))
 	} else if t.Peek(0).Kind == pg.String || t.Sees("null") {
 		return t.anyOfLiteral(t.known(left))
 	} else if t.Peek(0).Kind != pg.Parameter {

@@ -8,11 +8,12 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/server/sql/pg"
 )
 
-// This is as much of pg_catalog as psql and SQLAlchemy read to connect, and to
-// list and describe views and functions.
+// This is as much of pg_catalog as drivers read to connect and to look up types,
+// and psql and SQLAlchemy to list and describe views and functions.
 
 const (
-	publicOID = 2200
+	catalogOID = 11
+	publicOID  = 2200
 	// firstOID is that of the schema's first table. The others follow in order.
 	firstOID = 16384
 )
@@ -45,7 +46,7 @@ func newCatalogTable(name string, varying int, rows func([]*Table) [][]any, pair
 }
 
 var catalog = []*catalogTable{
-	newCatalogTable("pg_namespace", 0, func([]*Table) [][]any { return [][]any{nil} }, "oid", publicOID, "nspname", "public"),
+	newCatalogTable("pg_namespace", 2, namespaces, "oid", 0, "nspname", ""),
 	newCatalogTable("pg_class", 2, func(schema []*Table) [][]any { return identities(schema, false) },
 		"oid", 0, "relname", "", "relnamespace", publicOID, "relkind", "v", "relpersistence", "p", "relreplident", "n",
 		"relowner", 0, "relam", 0, "relchecks", 0, "reltablespace", 0, "reloftype", 0, "reltoastrelid", 0, "relhasindex", false,
@@ -54,7 +55,8 @@ var catalog = []*catalogTable{
 		"oid", 0, "proname", "", "pronamespace", publicOID, "prokind", "f"),
 	newCatalogTable("pg_attribute", 4, attributes, "attrelid", 0, "attnum", 0, "attname", "", "atttypid", 0,
 		"atttypmod", -1, "attcollation", 0, "attidentity", "", "attgenerated", "", "atthasdef", false, "attnotnull", false, "attisdropped", false),
-	newCatalogTable("pg_type", 3, types, "oid", 0, "typname", "", "typarray", 0, "typdelim", ",", "typcollation", 0),
+	newCatalogTable("pg_type", 6, types, "oid", 0, "typname", "", "typarray", 0, "typelem", 0, "typlen", 0, "typinput", "",
+		"typnamespace", catalogOID, "typtype", "b", "typdelim", ",", "typcollation", 0),
 	newCatalogTable("pg_am", 0, nil, "oid", 0, "amname", ""),
 	newCatalogTable("pg_attrdef", 0, nil, "adrelid", 0, "adnum", 0, "adbin", ""),
 	newCatalogTable("pg_collation", 0, nil, "oid", 0, "collname", ""),
@@ -80,6 +82,10 @@ func (c *catalogTable) read(schema []*Table) Rows {
 	}
 }
 
+func namespaces([]*Table) [][]any {
+	return [][]any{{int64(catalogOID), "pg_catalog"}, {int64(publicOID), "public"}}
+}
+
 func identities(schema []*Table, functions bool) (rows [][]any) {
 	for i, table := range schema {
 		if (table.Args != nil) == functions {
@@ -102,7 +108,12 @@ func knownTypes() []pg.Type { return slices.Compact(slices.Sorted(maps.Values(ty
 
 func types([]*Table) (rows [][]any) {
 	for _, typ := range knownTypes() {
-		rows = append(rows, []any{int64(typ), typ.Short(), int64(typ.Array())})
+		input := typ.Short() + "in"
+		if typ == pg.Numeric || typ == pg.Timestamp || typ == pg.Interval {
+			input = typ.Short() + "_in"
+		}
+		rows = append(rows, []any{int64(typ), typ.Short(), int64(typ.Array()), int64(0), int64(typ.Size()), input},
+			[]any{int64(typ.Array()), "_" + typ.Short(), int64(0), int64(typ), int64(-1), "array_in"})
 	}
 	return rows
 }
@@ -111,6 +122,8 @@ func typeName(oid int64) string {
 	for _, typ := range knownTypes() {
 		if int64(typ) == oid {
 			return typ.String()
+		} else if int64(typ.Array()) == oid {
+			return typ.String() + "[]"
 		}
 	}
 	return "???" // as PostgreSQL says
@@ -134,6 +147,8 @@ func catalogFunctions(schema []*Table) []*overload {
 		about("pg_get_function_result", text, func(t *Table) any { return "TABLE(" + declaration(t.Columns, len(t.Columns)) + ")" }),
 		unary("pg_get_userbyid", oid, text, func(int64) string { return "admin" }),
 		unary("regtype", oid, text, typeName),
+		unary("regproc", text, text, func(name string) string { return strings.TrimPrefix(name, "pg_catalog.") }),
+		{"pg_is_in_recovery", nil, pg.Bool, func([]any) any { return false }}, // every node takes changes
 		binary("format_type", oid, oid, text, func(oid, _ int64) string { return typeName(oid) }),
 		ternary("pg_get_expr", text, oid, pg.Bool, text, func(expression string, _ int64, _ bool) string { return expression }),
 		{"to_regtype", []pg.Type{text}, oid, func(args []any) any {

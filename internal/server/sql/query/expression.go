@@ -245,6 +245,9 @@ func (t *translator) primary() value {
 		c := t.oneColumn(r).columns[0]
 		return t.computed(c.typ, "SELECT %s(c0) FROM (%s)", t.aggregateName(onlyRow(c.typ), false), r.sql).named(c.name)
 	}
+	if v, ok := t.ofSearchPath(); ok {
+		return v
+	}
 	token := t.Peek(0)
 	switch {
 	case token.Kind == pg.Number:
@@ -343,8 +346,9 @@ func TypeName(t *pg.Tokens) pg.Type {
 
 // castTo takes the name of a type, and converts a value to it.
 func (t *translator) castTo(v value) value {
-	if t.Accept("pg_catalog", "."); t.Accept("regtype") {
-		return t.scalar("regtype", []value{v})
+	t.Accept("pg_catalog", ".")
+	if name := t.OneOf("regtype", "regproc"); name != "" {
+		return t.scalar(name, []value{v})
 	}
 	to := TypeName(t.Tokens)
 	if to == pg.Interval && t.seesUnit() {
