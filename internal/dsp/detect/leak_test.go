@@ -1,12 +1,10 @@
 package detect_test
 
 import (
-	"fmt"
 	"math"
 	"slices"
 	"testing"
 
-	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/method"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
@@ -61,6 +59,7 @@ func TestNoiseIsFlatBesideGapsThatRecur(t *testing.T) {
 	}{
 		"fine channels":          {signal.Complex64, 1, short, fold(0.01, 16, 32), 0.8},
 		"a sweep of some frames": {signal.Complex64, 1, long, fold(1, 4, 128), 0.75},
+		"a sweep of one turn":    {signal.Complex64, 1, recurring(1, samples, 100, period, 400), fold(126.3, 32, 16), 0},
 		"a stop band":            {signal.Complex64, 1, short, zapped, 0.8},
 		"the input's channel":    {signal.Complex64, 1, long, fold(0.01, 1, 512), 0.85},
 		"channels added up":      {signal.Complex64, 2, recurring(2, samples, 100, period, 30), fold(0.01, 1, 512), 0.85},
@@ -97,16 +96,4 @@ func TestGapsAtAnotherPeriodCostAFoldNothing(t *testing.T) {
 	if _, want := in.run(t, bySubbands, args).rows(); !slices.Equal(got, want) {
 		t.Errorf("the weights are %v, and were %v", got, want)
 	}
-}
-
-// A ramp of one whole turn folds flat, however it is smeared, so the leak's estimate misses what the channel's true response leaves.
-func TestNoiseIsFlatIfAChannelsSweepIsOneTurn(t *testing.T) {
-	const samples, period = 1 << 17, 512
-	in := record(signal.Complex64, 1, 1, samples, steady, recurring(1, samples, 100, period, 400)...)
-	var broken error
-	made := in.run(t, bySubbands, recipe.Args{DMs: []float64{126.3}, Output: signal.Profile, Period: period / 1e6, Channels: 32, Bins: 16})
-	if _, band, _ := unevenness(made, 2, 1); band > 5.5 {
-		broken = fmt.Errorf("the band is %.1f deviations out", band)
-	}
-	knownbug.Expect(t, "Gaps in every turn can leave a ripple in a fold", broken)
 }

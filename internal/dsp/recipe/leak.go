@@ -20,16 +20,16 @@ const (
 	sparseShare = 0.01
 )
 
-// Probe is one term of a leak: Share times the absolute change in a value's valid frames if every edge of a gap is
-// either moved by Shift samples, or smeared evenly over Spread samples on each side.
+// Probe is one term of a leak: Share times the absolute change in a value's valid frames if every edge of a gap is either
+// smeared evenly over Spread samples on each side, or else moved by Shift samples and drawn out by Stretch on each side.
 type Probe struct {
-	Shift, Spread, Share float64
-	Swept                bool // it is of the input's swept gaps, and not of the others
-	Far                  bool // it counts only for a value that IsSparse
+	Spread, Shift, Stretch, Share float64
+	Swept                         bool // it is of the input's swept gaps, and not of the others
+	Far                           bool // it counts only for a value that IsSparse
 }
 
 // Reach returns how far the probe takes an edge.
-func (p Probe) Reach() float64 { return math.Abs(p.Shift) + p.Spread }
+func (p Probe) Reach() float64 { return p.Spread + math.Abs(p.Shift) + p.Stretch }
 
 // ChecksLeaks reports whether the leak of the job's values is limited. A search has its own rules beside gaps.
 func (r *Recipe) ChecksLeaks() bool {
@@ -77,14 +77,17 @@ func (r *Recipe) probes(d *Detection, fine int, chirp Chirp, swept bool) (probes
 	near := max(rings, 2*blur)
 	far := near
 	if d.Fold != nil {
-		far = max(near, min(d.Fold.Period*frame, float64(r.Length))/2)
+		turn := d.Fold.Period * frame
+		far = max(near, min(turn, float64(r.Length))/2)
+		// A smear changes nothing at a ramp's very corner, nor where two corners fold onto each other or opposite. The true leak does.
+		stretch := Probe{Stretch: min(blur, turn) / 4, Share: 0.5, Swept: swept}
+		if sweep > turn/5 && math.Abs(math.Remainder(sweep, turn/2)) < blur/2 {
+			stretch.Share = 1.5
+		}
+		probes = append(probes, stretch)
 	}
 	for spread := blur; spread < ratio*far; spread *= ratio {
-		p := Probe{Spread: spread, Swept: swept, Far: spread >= ratio*near}
-		if !p.Far { // the longest sets the cost
-			p.Spread = min(spread, near)
-		}
-		p.Share = min(1, tail*frame/p.Spread+squared/(p.Spread*p.Spread))
+		p := Probe{Spread: spread, Share: min(1, tail*frame/spread+squared/(spread*spread)), Swept: swept, Far: spread >= ratio*near}
 		if p.Far && d.Frame > 1 {
 			p.Share *= faint
 		}
@@ -101,11 +104,12 @@ func (d *Detection) IsSparse(frames float64) bool {
 // LeakLimit returns a function that gives the most that a value of a channel may have, from its valid frames.
 func (r *Recipe) LeakLimit(result *Result, channel int) func(frames float64) float64 {
 	d := result.Detection
-	run := float64(d.Average) // consecutive frames in a value
+	// A value has a run of consecutive frames, and an edge comes so many apart in neighbouring channels.
+	run, apart := float64(d.Average), r.sweepSamples(result, channel)/float64(d.Group)
 	if d.Fold != nil {
-		run = d.Fold.Period / float64(d.Fold.Bins)
+		run, apart = d.Fold.Period/float64(d.Fold.Bins), math.Abs(math.Remainder(apart, d.Fold.Period))
 	}
-	together := min(float64(result.Meta.NChan), 1+run*float64(d.Group)/r.sweepSamples(result, channel))
+	together := min(float64(result.Meta.NChan), 1+run/apart)
 	deviations := min(toleratedLeak, toleratedBandLeak/math.Sqrt(together))
 	return func(frames float64) float64 { return deviations * min(frames, math.Sqrt(frames)) }
 }

@@ -75,10 +75,10 @@ func (r ramp) area(a, b float64) float64 {
 
 // probed is the mean of area, with the ramp moved as a probe says. Between the shifts at which two ends meet, Simpson's rule is exact.
 func (r ramp) probed(a, b float64, p recipe.Probe) (mean float64) {
-	moved := func(by float64) float64 { return r.area(a-p.Shift-by, b-p.Shift-by) }
 	if p.Spread == 0 {
-		return moved(0)
+		return ramp{from: r.from + p.Shift - p.Stretch, to: r.to + p.Shift + p.Stretch}.area(a, b)
 	}
+	moved := func(by float64) float64 { return r.area(a-by, b-by) }
 	cuts := [...]float64{-p.Spread, p.Spread, a - r.from, a - r.to, b - r.from, b - r.to}
 	slices.Sort(cuts[:])
 	for i := range cuts[1:] {

@@ -61,7 +61,7 @@ func (e *Edge) Probe(more []float64, probes []recipe.Probe, sample int64) {
 		case p.Swept != e.swept:
 			more[i] = 0
 		case p.Spread == 0:
-			more[i] = e.loss * (e.before(x-p.Shift) - e.before(x))
+			more[i] = e.loss * (rampArea(x-p.Shift+p.Stretch, e.length+2*p.Stretch) - rampArea(x, e.length))
 		case x <= -2*p.Spread || x >= e.length+2*p.Spread:
 			more[i] = 0
 		default: // A spread rounds the ramp's two corners. A ramp far shorter than it is as good as a step.
@@ -75,15 +75,15 @@ func (e *Edge) Probe(more []float64, probes []recipe.Probe, sample int64) {
 	}
 }
 
-// before integrates the ramp, from 0 to 1, up to x samples after its start.
-func (e *Edge) before(x float64) float64 {
+// rampArea integrates a ramp from 0 to 1, up to x samples after its start.
+func rampArea(x, length float64) float64 {
 	switch {
 	case x <= 0:
 		return 0
-	case x < e.length:
-		return x * x / (2 * e.length)
+	case x < length:
+		return x * x / (2 * length)
 	}
-	return x - e.length/2
+	return x - length/2
 }
 
 // rounding integrates, up to x, what is added to max(x, 0) by taking its mean within a spread on each side. That is times 12 spreads, which saves a division.
