@@ -6,7 +6,7 @@
 - **Fix.** A stop band's filter, and that of a `--band` within a channel, run again in float64 where their input has 100,000 times the power of their quietest output. Searches of samples of over 8 bits filter by default, since dropping frames leaves the carrier in the filterbank.
   Where the filterbank gets such a carrier all the same, or too much leaks through a filter, the search fails with the remedy (`recipe/carriers.go`).
 - **Cost.** Other jobs of wide samples pay one pass over a filter's output. The float64 transforms are scalar, and their speed was not measured.
-- **Tests.** Those in `search/bright_carrier_test.go`, and `test_bright_carrier.py`.
+- **Tests.** Those in `search/bright_carrier_test.go`, and `test_bright_carrier.py`. The case of a pulsed carrier passes without the fix too, so only the trial below showed that gain.
 
 These are the errors of series, with 64 channels of complex floats, by the carrier's amplitude over the noise's. The tolerance is 0.005.
 

@@ -15,13 +15,15 @@ Trains have an S/N of 30 to 300 and widths of 1 to 20 samples, and share their f
 | and bursts found | 150 | 169 |
 | 2 to 32 trains with their own periods: false rows | 608 | 552 |
 | and bursts found | 162 | 162 |
-| pulsars of S/N 15 to 500 that sweep by 0.3 to 8 widths: pulses found, of 5,901 | 5,711 | 5,709 |
-| the same in under half of the band, of 5,744 | 5,036 | 5,031 |
+| pulsars of S/N 15 to 500 that sweep by 0.3 to 8 widths: pulses found, of 5,901 | 5,711 | 5,711 |
+| the same in under half of the band, of 5,744 | 5,036 | 5,034 |
 | with two components whose spectra differ, of 5,901 | 5,897 | 5,897 |
-| single bursts of S/N 10 to 1,000, of 600 | 499 | 498 |
-| the same in a part of the band | 537 | 533 |
-| with three components that drift down the band | 596 | 595 |
+| single bursts of S/N 10 to 1,000, of 600 | 499 | 499 |
+| the same in a part of the band | 537 | 536 |
+| with three components that drift down the band | 596 | 596 |
 | the same in a ninth of the band | 205 | 202 |
+
+`bench/search/bursts.py 68001 3` found all 60 bursts and no false row, and printed the same S/N as definition 4.
 
 ## What failed
 

@@ -22,7 +22,7 @@ const (
 	// An impulse of blindingDeviations and blindingLinks needs no train, if it is blindingLengths times as long as its sweep over the band.
 	blindingDeviations, blindingLinks, blindingLengths = 24, 7, 8
 	// From definition 5 on, sparkDeviations and sparkLinks will do, since such a spark hides a pulse that crosses it.
-	sparkDeviations, sparkLinks = 8, 2
+	sparkDeviations, sparkLinks = 12, 2
 	// A flash is no part of an impulse if it is crossingLengths times as long as those.
 	crossingLengths = 3
 	// Flashes are sharp if they last under sharpShare of an impulse's spread, with any neighbours that are within holeShare of that.

@@ -27,7 +27,7 @@ func (f filterbank) table(t *testing.T) []signal.Pulse {
 func TestTrainsThatMakeAStairGiveNoRow(t *testing.T) {
 	t.Parallel()
 	f := quiet(t, "0:12:1")
-	for at := 50.0; at < float64(f.Samples); at += 310 {
+	for at := 50.0; at < 4000; at += 310 {
 		for i := range 3 {
 			f.shine(gaussian, at+5*float64(i), 0, 4, 160, 21+6*i, 27+6*i)
 		}

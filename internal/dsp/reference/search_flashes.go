@@ -94,7 +94,7 @@ func describeChain(chain []flash) (deviations, length, lag float64) {
 
 func chainBlinds(chain []flash, faithful bool) bool {
 	deviations, length, lag := describeChain(chain)
-	return (len(chain) >= 8 && deviations > 24 || faithful && len(chain) >= 3 && deviations > 8) && !chainSweeps(chain) && (16*lag/float64(len(chain)) < length/8 || faithful && lag <= 0.5)
+	return (len(chain) >= 8 && deviations > 24 || faithful && len(chain) >= 3 && deviations > 12) && !chainSweeps(chain) && (16*lag/float64(len(chain)) < length/8 || faithful && lag <= 0.5)
 }
 
 // chainSteps counts the links at which its flashes begin later, less those at which they begin earlier, the same of their ends, and the links that are level.
