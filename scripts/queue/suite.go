@@ -160,12 +160,12 @@ func hands(tests []string, most float64, seconds func(string) float64) []hand {
 }
 
 func (s *suite) addHand(b build, folder, program string, h hand, reserved int, flags ...string) {
-	p := process{name: b.name + " " + folder, dir: folder, task: task{seconds: h.seconds, cores: max(1, reserved), timed: reserved > 0}}
+	p := process{name: b.name + " " + folder, dir: folder, env: []string{"GORACE=atexit_sleep_ms=0"}, task: task{seconds: h.seconds, cores: max(1, reserved), timed: reserved > 0}}
 	p.words = append([]string{program, "-test.v", "-test.paniconexit0", "-test.timeout", hung, "-test.run", "^(" + strings.Join(h.tests, "|") + ")$"}, flags...)
 	if p.timed {
 		p.words = append(p.words, "-test.parallel", fmt.Sprint(min(timedAtOnce, s.queue.cores)))
 	} else {
-		p.env = []string{"GOMAXPROCS=2"} // so that goroutines still run at once
+		p.env = append(p.env, "GOMAXPROCS=2") // so that goroutines still run at once
 	}
 	s.add(p, func(output string, err error) { s.tally.judge(p.name, h.tests, output, err) })
 }
