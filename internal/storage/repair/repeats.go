@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/label"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
@@ -98,7 +99,7 @@ func (c *repeatCounter) walk(groups *placement.Groups, found upkeep.Owners) (byt
 				own, unlabelled := placement.ParseGroup(e.Label.Group)
 				counted := false
 				for _, other := range seg.EntriesOf(e.Name) {
-					if other.Name == e.Name || other.Name.Owner == segment.Unclaimed {
+					if other.Name == e.Name || other.Name.Owner == segment.Unclaimed || other.Label == label.Old { // the last two are in no group
 						continue
 					}
 					g, err := placement.ParseGroup(other.Label.Group)
