@@ -58,6 +58,7 @@ for ((n = 0; n < nodes; n++)); do
 	setsid ${PIN:+taskset -c $((PIN + 2 * n))-$((PIN + 2 * n + 1))} ip netns exec n$n "$chirpdb" node --dir "$CHIRPDB_CLUSTER/nodes/$n" --cores 2 --memory "${MEMORY:-512MiB}" 2>"$CHIRPDB_CLUSTER/$n.log" &
 	echo $! >"$CHIRPDB_CLUSTER/$n.pid"
 done
+"$chirpdb" catalog create >/dev/null
 for _ in {1..60}; do
 	[[ $("$chirpdb" cluster status --json | grep -c '"up": true') -ge $nodes ]] && break
 	sleep 1

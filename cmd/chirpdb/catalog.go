@@ -36,7 +36,7 @@ func init() {
 func createCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "create --dir D",
-		Short: "Let a new cluster start over an hour after `cluster init`, or without one or two of its nodes",
+		Short: "Create the empty catalog of a new cluster on separate machines, once its nodes have started",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			dir, err := openCluster()
@@ -46,7 +46,7 @@ func createCommand() *cobra.Command {
 			if err := dir.CreateCatalog(cmd.Context()); err != nil {
 				return err
 			}
-			c, err := connectTo(dir, global.via)
+			c, err := client.Open(dir.Dir, global.via...) // so that this directory remembers the catalog
 			if err != nil {
 				return err
 			}

@@ -45,13 +45,13 @@ Each node takes %d ports, from %d on unless its entry has a port. Name each mach
 		if err != nil {
 			return err
 		}
-		return reportPlaces(dir, dir.Nodes...)
+		return reportPlaces(dir, "Then run here, once: chirpdb catalog create --dir "+path+"\n", dir.Nodes...)
 	}
 	return cmd
 }
 
-// reportPlaces says where to run some nodes.
-func reportPlaces(dir *config.Cluster, nodes ...config.Node) error {
+// reportPlaces says where to run some nodes, and what to do then.
+func reportPlaces(dir *config.Cluster, then string, nodes ...config.Node) error {
 	type place struct {
 		config.Node
 		Dir string `json:"dir"`
@@ -67,6 +67,7 @@ func reportPlaces(dir *config.Cluster, nodes ...config.Node) error {
 		}
 		if dir.Local == nil {
 			fmt.Fprintln(w, "Copy each directory to its machine, and there run: chirpdb node --dir DIRECTORY")
+			fmt.Fprint(w, then)
 		}
 	})
 }

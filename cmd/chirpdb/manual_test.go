@@ -224,6 +224,7 @@ func TestAnAdministratorCanFollowTheManual(t *testing.T) {
 	for node := range first {
 		o.install(node)
 	}
+	o.run("chirpdb catalog create --dir D")
 	o.await("", "chirpdb list")
 	o.awaitTwoCopies()
 	o.run(`chirpdb user add ann; cp -r D/users/ann ann; mkdir safe; cp -r D/cluster.json D/authority safe

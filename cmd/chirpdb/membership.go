@@ -60,7 +60,7 @@ func launch(ctx context.Context, dir *config.Cluster, node int) error {
 			return err
 		}
 	}
-	return reportPlaces(dir, dir.Nodes[node])
+	return reportPlaces(dir, "", dir.Nodes[node])
 }
 
 func addCommand() *cobra.Command {
@@ -145,7 +145,7 @@ func replaceWithoutCatalog(ctx context.Context, dir *config.Cluster, node, host 
 	fmt.Fprintf(os.Stderr, "The catalog is out of reach, so node %d's old credential is withdrawn only once the new machine has joined.\n", n.ID)
 	if dir.Local != nil && !anyRuns(dir) { // it could not serve alone
 		fmt.Fprintln(os.Stderr, "No node is running: `chirpdb cluster start` starts this one with the others.")
-		return reportPlaces(dir, dir.Nodes[n.ID])
+		return reportPlaces(dir, "", dir.Nodes[n.ID])
 	}
 	return launch(ctx, dir, n.ID)
 }

@@ -1,14 +1,12 @@
 package main
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
 
-	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
 )
 
@@ -22,6 +20,7 @@ func (o *observatory) found(nodes int) {
 	for node := range nodes {
 		o.install(node)
 	}
+	o.run("chirpdb catalog create --dir D")
 	for node := range nodes {
 		o.await("", "chirpdb list --via %d", node)
 	}
@@ -70,7 +69,7 @@ func TestNeitherAPausedNodeNorAUserTakesASecondCatalogForTheFirst(t *testing.T) 
 		o.setUpAfresh("image", 0, 1, 2)
 		o.await("a new catalog is not begun while nodes [3] do not answer", "cat m0.log")
 		o.refused("has had a catalog", "chirpdb catalog create")
-		o.await("", "chirpdb catalog create --dir image || chirpdb list --via 0 --cluster image")
+		o.run("chirpdb catalog create --dir image --via 0")
 	}()
 	o.await("the cluster has two catalogs", "cat m3.log")
 	o.run("chirpdb project add second --cluster image --via 0")
@@ -85,7 +84,7 @@ func TestNeitherAPausedNodeNorAUserTakesASecondCatalogForTheFirst(t *testing.T) 
 
 	// The paused node has kept the last log of the first catalog.
 	o.stop(3)
-	o.run("rm image/nodes/*/fresh")
+	o.run("rm -f image/nodes/*/fresh")
 	o.setUpAfresh("image", 0, 1, 2)
 	o.run("chirpdb catalog restore --dir m3/node --segment-dirs $HOME/m3/data0,$HOME/m3/data1 --users '*' --accept-loss")
 	o.start(3)
@@ -111,15 +110,31 @@ func (o *observatory) reinstall() (mount func()) {
 	}
 }
 
-func TestNoCallFoundsACatalogOnOldImages(t *testing.T) {
+// The images and the administrator's directory are minutes old, and have never known a catalog.
+func TestNoCallFoundsACatalogOnNodesThatAreSetUpAgain(t *testing.T) {
 	t.Parallel()
 	o := newObservatory(t, 3)
 	o.found(3)
-	o.run(`sed -i.new -E 's/("created": ?")[0-9]{4}/\12020/' image/nodes/*/node.json`)
 	o.reinstall()
-	o.await("made over an hour ago", "chirpdb cluster status --dir image || cat m0.log")
+	o.await("begin none unasked", "chirpdb cluster status --dir image || cat m0.log")
+	o.refused("chirpdb catalog create", "chirpdb list --cluster image")
 	o.run("! ls m?/node/catalog/log-*")
-	o.await("", "chirpdb catalog create --dir image || chirpdb list --via 0 --cluster image") // as after a late first start
+}
+
+func TestNoCatalogIsCreatedIfAnyNodeHasHadOne(t *testing.T) {
+	t.Parallel()
+	o := newObservatory(t, 3)
+	o.found(3)
+	for node := range 3 {
+		o.stop(node)
+	}
+	// Node 2 keeps only its segments, so the others can learn nothing from it.
+	o.run("rm -r m2/node m0 m1; rm -rf m2/data?/*/segment-*/catalog; mkdir -p m0/data0 m0/data1 m1/data0 m1/data1; for n in 0 1 2; do cp -r image/nodes/$n m$n/node; done")
+	for node := range 3 {
+		o.start(node)
+	}
+	o.refused("node 2 has had a catalog", "chirpdb catalog create --dir image")
+	o.run("! ls m?/data?/*/segment-*/catalog/log-*")
 }
 
 func TestAnUnusedSecondCatalogGivesWayToTheFirst(t *testing.T) {
@@ -128,21 +143,13 @@ func TestAnUnusedSecondCatalogGivesWayToTheFirst(t *testing.T) {
 	o.found(3)
 	o.run("chirpdb project add first")
 	mount := o.reinstall()
-	o.await("only when an administrator who has known none", "chirpdb cluster status || cat m0.log")
-	for node := range 3 {
-		o.await("", "chirpdb list --cluster image --via %d", node)
-	}
-	var second error
-	if !strings.Contains(o.run("chirpdb project list --cluster image"), "first") {
-		second = errors.New("an unused copy of the administrator's directory is shown an empty catalog")
-	}
+	o.run("chirpdb catalog create --dir image") // by mistake
 	mount()
 	for node := range 3 {
 		o.start(node)
 	}
 	o.await("first", "chirpdb project list")
 	o.run("ls m0/node/catalog/lost+found/log-*")
-	knownbug.Expect(t, "Nodes reinstalled in a cluster's first hour can start a second catalog", second)
 }
 
 func TestANodeWithTwoUsedCatalogsKeepsBothAndRefusesToStart(t *testing.T) {
@@ -152,7 +159,7 @@ func TestANodeWithTwoUsedCatalogsKeepsBothAndRefusesToStart(t *testing.T) {
 	o.run("chirpdb project add first")
 	o.await("", "grep -rq event/new m0/data0")
 	mount := o.reinstall()
-	o.await("", "chirpdb list --cluster image --via 0")
+	o.run("chirpdb catalog create --dir image")
 	o.run("chirpdb project add second --cluster image")
 	o.await("", "grep -rq event/new m0/node/catalog")
 	mount()

@@ -41,6 +41,7 @@ judge() { clients audit "$1" && "$CHIRPDB_PYTHON" "$here/check.py" "$out/$1" || 
 chirpdb cluster init --dir "$CHIRPDB_CLUSTER" --hosts "$(echo 192.0.2.1{0..6} | tr ' ' ,)" --segments-per-node 2 >/dev/null
 nodes=$(echo {0..6})
 all start
+chirpdb catalog create --dir "$CHIRPDB_CLUSTER" >/dev/null
 admin list && repaired
 faults watch --dir "$CHIRPDB_CLUSTER" --seed "$seed" --users 2 --rebalancer --leaving 2 --for "${seconds}s" \
 	--timeout 11m --record "$out/go.jsonl" >"$out/go.log" 2>&1 &

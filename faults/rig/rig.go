@@ -90,6 +90,9 @@ func Start(ctx context.Context, cfg Config) (_ *Rig, err error) {
 	if err := r.Boot(r.All()...); err != nil {
 		return nil, err
 	}
+	if err := r.CreateCatalog(ctx); err != nil {
+		return r, err
+	}
 	return r, r.AwaitServing(ctx)
 }
 

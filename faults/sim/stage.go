@@ -117,6 +117,9 @@ func (s *stage) serving() error {
 }
 
 func (s *stage) awaitServing() (err error) {
+	if err := s.dir.CreateCatalog(s.life); err != nil {
+		return err
+	}
 	for range 100 {
 		if time.Sleep(200 * time.Millisecond); s.serving() == nil {
 			return nil

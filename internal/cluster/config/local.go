@@ -153,7 +153,7 @@ func (c *Cluster) Start(ctx context.Context, program string, waiting ...Node) er
 		}
 		var still []Node
 		asking, cancel := context.WithTimeout(ctx, startLimit)
-		if _, founded := c.origin(); !founded { // these nodes' marks are no copies, so their age does not matter
+		if _, founded := c.origin(); !founded { // these nodes' marks are no copies
 			_ = probe.Call(asking, waiting[0].ID, CreatePath, Create{IfAllAnswer: true}, nil) // it may be down, or have a catalog
 		}
 		statuses := c.ask(asking, probe, waiting)

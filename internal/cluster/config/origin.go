@@ -1,14 +1,21 @@
 package config
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
+	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/trust"
 )
@@ -20,9 +27,18 @@ const CreatePath = rpc.Prefix + "create"
 type Create struct {
 	// IfAllAnswer is set unless some nodes may be silent.
 	IfAllAnswer bool `json:"if_all_answer,omitempty"`
+	// OnlyAsk gives no leave. The node answers errs.Exists if it has had a catalog.
+	OnlyAsk bool `json:"only_ask,omitempty"`
 }
 
-// CreateCatalog gives that leave to the first node that answers.
+const (
+	// createPatience is how long CreateCatalog waits for nodes that are still starting.
+	createPatience = 15 * time.Second
+	// createLimit is how long it then waits for the catalog. A new cluster's nodes may spend 30 s spreading that over the racks.
+	createLimit = time.Minute
+)
+
+// CreateCatalog has a new cluster's nodes found their catalog, and waits until they serve. It refuses if any that answers has had one.
 func (c *Cluster) CreateCatalog(ctx context.Context) error {
 	if _, known := c.origin(); known {
 		return errs.Exists.Errorf("the cluster in %s has had a catalog: start its nodes, or see `chirpdb catalog restore --help`", c.Dir)
@@ -32,12 +48,56 @@ func (c *Cluster) CreateCatalog(ctx context.Context) error {
 		return err
 	}
 	defer probe.Close()
-	for _, n := range c.Members() {
-		if err = probe.Call(ctx, n.ID, CreatePath, Create{}, nil); !errors.Is(err, errs.Unavailable) {
-			break
+	nodes, err := c.newNodes(ctx, probe)
+	if err != nil {
+		return err
+	}
+	for began := monotonic.Now(); time.Since(began) < createLimit && ctx.Err() == nil; sleep.For(ctx, pollPeriod+time.Duration(len(nodes))*time.Millisecond) {
+		for _, n := range nodes { // each time, since nodes keep the leave only in memory
+			if err := probe.Call(ctx, n.ID, CreatePath, Create{}, nil); !errors.Is(err, errs.Unavailable) {
+				break
+			}
+		}
+		if !slices.ContainsFunc(c.ask(ctx, probe, nodes), func(s Status) bool { return !s.Up }) {
+			_ = c.NoteFounded() // the directory may be read-only
+			return nil
 		}
 	}
-	return err
+	return cmp.Or(ctx.Err(), errs.Unavailable.Errorf("the nodes have been told to create the catalog, and do not serve yet: start any that are down, and see their logs"))
+}
+
+// newNodes returns the nodes that answer, if none of them has had a catalog.
+func (c *Cluster) newNodes(ctx context.Context, probe *rpc.Peers) (answered []Node, _ error) {
+	silent := c.Members()
+	for began := monotonic.Now(); len(silent) > 0 && time.Since(began) < createPatience && ctx.Err() == nil; sleep.For(ctx, pollPeriod+time.Duration(len(silent))*time.Millisecond) {
+		answers := make([]error, len(silent))
+		var calls errgroup.Group
+		calls.SetLimit(256)
+		for i, n := range silent {
+			calls.Go(func() error {
+				if answers[i] = probe.Call(ctx, n.ID, CreatePath, Create{OnlyAsk: true}, nil); errors.Is(answers[i], errs.Unavailable) {
+					return nil
+				}
+				return answers[i]
+			})
+		}
+		if err := calls.Wait(); err != nil {
+			return nil, err
+		}
+		asked := silent
+		silent = nil
+		for i, n := range asked {
+			if answers[i] == nil {
+				answered = append(answered, n)
+			} else {
+				silent = append(silent, n)
+			}
+		}
+	}
+	if len(answered) == 0 {
+		return nil, cmp.Or(ctx.Err(), errs.Unavailable.Errorf("no node of the cluster in %s answers: start them, and run `chirpdb catalog create` again", c.Dir))
+	}
+	return answered, ctx.Err()
 }
 
 // origin returns that of the catalog that has answered this directory's administrator, if any has.
@@ -50,7 +110,6 @@ func (c *Cluster) origin() (_ trust.Origin, known bool) {
 }
 
 // staysFresh reports whether a node that is being replaced keeps its mark, as it must before the first start.
-// Replaced nodes alone found no catalog without CreateCatalog, since this directory may never have seen the first.
 func (c *Cluster) staysFresh(node int) bool {
 	_, err := os.Stat(filepath.Join(c.NodeDir(node), freshFile))
 	_, founded := c.origin()

@@ -45,9 +45,6 @@ func (c *Cluster) Status(ctx context.Context) ([]Status, error) {
 // nobody is the number in a probe's certificate.
 const nobody = -1
 
-// IsProbe reports whether a caller has the cluster's directory.
-func IsProbe(caller trust.Peer) bool { return caller.IsNode && caller.Name == trust.NodeName(nobody) }
-
 // newProbe returns a way to the nodes under a node's credential. A user's would
 // have to be checked in the catalog, which may be down.
 func (c *Cluster) newProbe() (*rpc.Peers, error) {

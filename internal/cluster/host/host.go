@@ -60,8 +60,6 @@ type Config struct {
 	Listen string
 	// Nodes is the cluster when this node's settings were written, indexed by number.
 	Nodes []member.Node
-	// Made is when the cluster was made. It is zero if the node has since been replaced.
-	Made time.Time
 	// The node's pair, and the nodes' authority.
 	CertFile, KeyFile, CAFile string
 	// Identity is made of those files. The host tells it which certificates have been withdrawn.
@@ -162,7 +160,7 @@ func Open(cfg Config) (*Host, error) {
 	}
 	h.node = recovery.New(recovery.Config{
 		Self: seatOf(cfg.Nodes[cfg.Node]), Roster: r, Moved: moved, Others: founders(cfg.Nodes).Nodes(), Outsiders: outsiders(cfg.Nodes), Restore: restore, Backup: backup,
-		Made: cfg.Made, Timing: h.timing, Disk: h.disks, Network: network{h}, Raft: h.Raft(), Changed: h.rosterChanged, Log: slog.Default(),
+		Timing: h.timing, Disk: h.disks, Network: network{h}, Raft: h.Raft(), Changed: h.rosterChanged, Log: slog.Default(),
 	})
 	h.rosterChanged(r, h.node.Seats())
 	h.peers = rpc.NewPeers(cfg.Node, id, h.addr)
@@ -195,6 +193,15 @@ func (h *Host) Raft() catalog.Raft { return catalog.Raft{Catalog: h.catalog} }
 
 // Trouble returns what this node knows that the catalog is waiting for, or nil.
 func (h *Host) Trouble() error { return h.node.Trouble() }
+
+// HasHadCatalog reports whether this node shows a sign of one. A node with no log shows one by lacking its mark.
+func (h *Host) HasHadCatalog() (bool, error) {
+	if h.Roster().IsFounded() {
+		return true, nil
+	}
+	log, err := h.node.OwnLog()
+	return log == nil && !h.isNew || log != nil && *log != recovery.Position{}, err
+}
 
 // AllowFounding gives leave to found a catalog, and tells the founders. It reports false if this node knows one.
 func (h *Host) AllowFounding(leave recovery.Leave) bool {

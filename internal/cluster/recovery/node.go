@@ -39,8 +39,6 @@ type Config struct {
 	Others []int
 	// Outsiders lists some nodes that are not founders, which are asked before an empty catalog is founded.
 	Outsiders []Seat
-	// Made is when the cluster was made. It is zero if the node has since been replaced.
-	Made time.Time
 	// Restore is set if a restore has been asked for on this node.
 	Restore *Restore
 	// Backup is the revision of a backup that has been left on this node since the catalog last ran, or 0.

@@ -3,7 +3,6 @@ package recovery
 import (
 	"context"
 	"slices"
-	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/trust"
@@ -17,16 +16,11 @@ type Leave int
 
 // The kinds of leave, narrowest first. The zero Leave is none.
 const (
-	// IfJustMade is IfAllAnswer, but only if some founder is Status.JustMade. An administrator gives it unawares, by any call.
-	IfJustMade Leave = iota + 1
 	// IfAllAnswer needs the founders and Config.Outsiders to say that they know of no catalog.
-	IfAllAnswer
+	IfAllAnswer Leave = iota + 1
 	// DespiteSilence does without mostSilent of them.
 	DespiteSilence
 )
-
-// justMadeFor is how long a cluster counts as just made. Only their age tells its first nodes from ones that are set up again from the same images.
-const justMadeFor = time.Hour
 
 // mostSilent is how many nodes a first start can do without. A catalog that outlives a rack has more seats than this outside it.
 const mostSilent = 2
@@ -39,6 +33,12 @@ func (n *Node) AllowFounding(leave Leave) bool {
 	n.locked(func() { n.mu.leave = max(n.mu.leave, leave) })
 	n.Wake()
 	return true
+}
+
+// OwnLog returns the end of this node's log, which is zero if it has only a mark, and nil if it has neither.
+func (n *Node) OwnLog() (*Position, error) {
+	s, err := n.status()
+	return s.Log, err
 }
 
 // confirmNew succeeds once there is leave to found a catalog, and the nodes that it needs have said that they know of none.
@@ -63,12 +63,9 @@ func (l *loop) confirmNew(ctx context.Context, founders answers) error {
 	case len(silent) > mostSilent || len(silent) > 0 && leave < DespiteSilence:
 		return errs.Unavailable.Errorf("a new catalog is not begun while nodes %v do not answer, since they may have one: start them. "+
 			"If the cluster is new, `chirpdb catalog create` does without %d nodes", silent, mostSilent)
-	case leave < IfAllAnswer && !founders.any(func(s Status) bool { return s.JustMade }):
-		return errs.Unavailable.Errorf("these nodes have no catalog, and begin none unasked, since the cluster was made over an hour ago or they have all been replaced. "+
-			"If it has never run, use `chirpdb catalog create`. If it has, bring back the members' disks. %s", acceptLoss)
-	case leave < IfJustMade:
-		return errs.Unavailable.Errorf("these nodes are new, and begin a catalog only when an administrator who has known none calls them, as with `chirpdb cluster status`. "+
-			"If the cluster has run before, bring back the members' disks. %s", acceptLoss)
+	case leave < IfAllAnswer:
+		return errs.Unavailable.Errorf("these nodes have no catalog, and begin none unasked. If the cluster has never run, use `chirpdb catalog create`. "+
+			"If it has, bring back the members' disks. %s", acceptLoss)
 	}
 	l.confirmedNew = true
 	return nil

@@ -139,11 +139,8 @@ func TestMarksAloneFoundNoCatalog(t *testing.T) {
 				t.Fatalf("node 0 waits for: %v", trouble)
 			}
 		}
-		w.do(func() { w.leave, w.made = 0, time.Now().Add(2*time.Minute-justMadeFor); w.start(0, 1, 2, 3) })
-		waitsFor("only when an administrator")
-		time.Sleep(time.Minute)
-		w.machines[2].process.node.AllowFounding(IfJustMade)
-		waitsFor("made over an hour ago")
+		w.do(func() { w.leave = 0; w.start(0, 1, 2, 3) })
+		waitsFor("begin none unasked")
 		w.do(func() { w.crash(3) })
 		w.machines[2].process.node.AllowFounding(IfAllAnswer)
 		waitsFor("nodes [3] do not answer")

@@ -4,11 +4,9 @@ import (
 	"context"
 	"fmt"
 	"net"
-	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
 )
@@ -41,9 +39,9 @@ func firstStart(t *testing.T, leave Leave, replaced ...int) (blocked error) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, len(marked))
 		w.do(func() {
-			w.leave, w.made = leave, time.Now()
+			w.leave = leave
 			for node, isNew := range marked {
-				if w.machines[node].replaced = slices.Contains(replaced, node); !isNew {
+				if !isNew {
 					clear(w.machines[node].kept)
 				}
 				w.start(node)
@@ -58,7 +56,7 @@ func firstStart(t *testing.T, leave Leave, replaced ...int) (blocked error) {
 
 func TestANewClusterStartsAfterTwoNodesAreReplaced(t *testing.T) {
 	for _, replaced := range [][]int{{0}, {0, 1}} {
-		if err := firstStart(t, IfJustMade, replaced...); err != nil {
+		if err := firstStart(t, IfAllAnswer, replaced...); err != nil {
 			t.Errorf("with nodes %v replaced, %v", replaced, err)
 		}
 	}
@@ -66,8 +64,8 @@ func TestANewClusterStartsAfterTwoNodesAreReplaced(t *testing.T) {
 
 // The directory that replaced them may never have seen the catalog that they had.
 func TestReplacedNodesAloneFoundACatalogOnlyByAnOrder(t *testing.T) {
-	if err := firstStart(t, IfJustMade, 0, 1, 2); !strings.Contains(fmt.Sprint(err), "chirpdb catalog create") {
-		t.Errorf("after a mere call: %v", err)
+	if err := firstStart(t, 0, 0, 1, 2); !strings.Contains(fmt.Sprint(err), "chirpdb catalog create") {
+		t.Errorf("with no order: %v", err)
 	}
 	if err := firstStart(t, DespiteSilence, 0, 1, 2); err != nil {
 		t.Errorf("after the order, %v", err)

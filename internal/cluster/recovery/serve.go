@@ -37,8 +37,6 @@ type Status struct {
 	Clock   time.Time `json:"clock,omitzero"`
 	// Sought has those of the greeting's Seeks that have greeted this process, each with the address that it gave.
 	Sought []Seat `json:"sought,omitempty"`
-	// JustMade is set for justMadeFor after Config.Made.
-	JustMade bool `json:"just_made,omitempty"`
 	// Coordinating is set while the node leads a recovery.
 	Coordinating bool `json:"coordinating,omitempty"`
 	// Unfit is set if it has lately failed to found an incarnation, or would be far slower at it than another.
@@ -90,7 +88,7 @@ func (n *Node) status() (Status, error) {
 		return Status{}, n.notReady()
 	}
 	s := Status{Greeting: n.greeting(), Stored: n.mu.stored, Coordinating: n.mu.coordinating, Retries: n.mu.retries, Clock: monotonic.Now()}
-	s.ID, s.Failure, s.JustMade = n.mu.unused, n.mu.failure, s.Clock.Sub(n.cfg.Made).Abs() < justMadeFor
+	s.ID, s.Failure = n.mu.unused, n.mu.failure
 	if n.mu.writes != nil {
 		s.Write = slices.Min(n.mu.writes)
 	}

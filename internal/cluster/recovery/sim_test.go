@@ -35,8 +35,6 @@ type world struct {
 	outsiders []Seat
 	// leave is what each is given as it starts.
 	leave Leave
-	// made is the Config.Made of those that have not been replaced.
-	made time.Time
 	// clusters holds each incarnation's membership, and its committed log.
 	clusters map[uint64]*simCluster
 	used     map[uint64]bool
@@ -86,9 +84,8 @@ func (f files) latest() (l simLog, ok bool) {
 
 type machine struct {
 	files
-	process  *process // nil while it is down
-	cut      bool
-	replaced bool
+	process *process // nil while it is down
+	cut     bool
 	// failing has every member that joins end at once.
 	failing bool
 	// full has it found nothing.
@@ -195,9 +192,6 @@ func (w *world) start(nodes ...int) {
 				})
 			},
 		})
-		if !m.replaced {
-			p.node.cfg.Made = w.made
-		}
 		p.node.AllowFounding(w.leave)
 		m.process = p
 		w.tasks.Go(func() { p.node.Run(ctx) })

@@ -41,9 +41,6 @@ func (c Config) hostConfig() host.Config {
 		config.Nodes = append(config.Nodes, member.Node{ID: n.ID, Addrs: addrsOf(n.Address), Segments: n.Segments, State: state, Generation: n.Generation})
 	}
 	config.Nodes[c.ID].Rack = c.Rack
-	if c.Self().Generation == 0 {
-		config.Made = c.FirstUser.Created
-	}
 	return config
 }
 

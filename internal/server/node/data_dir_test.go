@@ -15,6 +15,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/client"
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/recovery"
 	"github.com/kestrel-ridge/chirpdb/internal/server/clustertest"
@@ -137,6 +138,9 @@ func modified(t *testing.T, dir string) map[string]int64 {
 
 // awaitUsers waits for a cluster to serve, and counts its users.
 func awaitUsers(t *testing.T, cluster *config.Cluster) (*client.Client, int) {
+	if err := cluster.CreateCatalog(t.Context()); err != nil && !errors.Is(err, errs.Exists) {
+		t.Fatal(err)
+	}
 	admin, err := client.Open(cluster.Dir)
 	if err != nil {
 		t.Fatal(err)

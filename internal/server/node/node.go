@@ -132,7 +132,7 @@ func Run(ctx context.Context, c Config) error {
 	// The port outlives the rest, since a recovery of the catalog may need this node until it has left.
 	open, closePort := context.WithCancel(context.WithoutCancel(ctx))
 	group, working := errgroup.WithContext(ctx)
-	group.Go(func() error { return rpc.Serve(open, listener, c.Identity, c.Env.intercept(n.heedFirstCall(early))) })
+	group.Go(func() error { return rpc.Serve(open, listener, c.Identity, c.Env.intercept(early)) })
 	group.Go(func() error {
 		defer closePort()
 		defer n.host.Close()

@@ -2,10 +2,9 @@
  * A model of a catalog's first founding, and of nodes that are set up again from their first images (docs/catalog.md), for spin.
  * Each of three nodes has a system disk, with its mark and the catalog that it belongs to, and a disk for its log, which may be unmounted.
  * It asserts that a second catalog is founded only if no node and no administrator shows a trace of the first, and then only by
- * an order, or in the cluster's first hour and on a node that was never replaced. It also asserts that
- * no log of one catalog is deleted for another, and that a catalog in which something was done never gives way by itself.
+ * an order. It also asserts that no log of one catalog is deleted for another, and that a catalog in which something was done never gives way by itself.
  *
- *   NO_LEAVE, ANY_CALL, ALL_REPLACED, SILENT, PRUNE_RIVALS, ANY_YIELDS   each break one rule on purpose
+ *   NO_LEAVE, SILENT, PRUNE_RIVALS, ANY_YIELDS   each break one rule on purpose
  *   REACH   fails once a second catalog has given way, to show that a search gets that far
  */
 #define NODES 3
@@ -14,10 +13,7 @@
 byte catalogs, belongs[NODES], own[NODES], spare[NODES], i;
 bool marked[NODES] = true, mounted[NODES] = true, up[NODES], used[3];
 /* The administrator's directory remembers the first catalog that answers it. Nodes keep its leave only in memory. */
-bool remembers, called, ordered;
-/* A node that is replaced may have a mark too. That matters only in the first hour, and nodes are replaced in order, since they are alike. */
-bool firstHour = true, replaced[NODES];
-#define AS_MADE		(!replaced[0] || !replaced[1] || !replaced[2])
+bool remembers, ordered;
 
 #define SEEN(n)		(mounted[n] -> own[n] : 0)
 #define NEW(n)		(up[n] && marked[n] && belongs[n] == 0 && SEEN(n) == 0)
@@ -29,12 +25,8 @@ bool firstHour = true, replaced[NODES];
 #endif
 #ifdef NO_LEAVE
 #define ALLOWED		true
-#elif defined(ANY_CALL)
-#define ALLOWED		(ordered || called && AS_MADE)
-#elif defined(ALL_REPLACED)
-#define ALLOWED		(ordered || called && firstHour)
 #else
-#define ALLOWED		(ordered || called && firstHour && AS_MADE)
+#define ALLOWED		ordered
 #endif
 #ifdef PRUNE_RIVALS
 #define MAY_USE(n)	true
@@ -51,7 +43,6 @@ bool firstHour = true, replaced[NODES];
 	:: d_step { up[n] -> up[n] = false } \
 	:: d_step { mounted[n] = !mounted[n] } \
 	:: d_step { !up[n] -> marked[n] = true; belongs[n] = 0; spare[n] = 0 } \
-	:: d_step { !up[n] && firstHour && (n == 0 || replaced[(n + 2) % 3]) -> replaced[n] = true } \
 	:: d_step { !up[n] && !RIVALS(n) -> up[n] = true; belongs[n] = (belongs[n] == 0 -> SEEN(n) : belongs[n]) } \
 	:: d_step { !up[n] && RIVALS(n) && YIELDS(belongs[n]) -> assert(!used[belongs[n]] && !REACHED); spare[n] = 0; belongs[n] = own[n] } \
 	:: d_step { up[n] && belongs[n] != 0 && !mounted[n] -> spare[n] = belongs[n] } \
@@ -67,12 +58,10 @@ bool firstHour = true, replaced[NODES];
 active proctype cluster() {
 end:	do
 	NODE(0) NODE(1) NODE(2)
-	:: d_step { !remembers && (NEW(0) || NEW(1) || NEW(2)) && catalogs < 2 -> called = true }
-	:: d_step { !remembers && called -> ordered = true }
-	:: d_step { firstHour -> firstHour = false; replaced[0] = false; replaced[1] = false; replaced[2] = false }
+	:: d_step { !remembers && (up[0] || up[1] || up[2]) && (NEW(0) || !up[0]) && (NEW(1) || !up[1]) && (NEW(2) || !up[2]) && catalogs < 2 -> ordered = true }
 	:: d_step { ALLOWED && AGREES(0) && AGREES(1) && AGREES(2) && catalogs < 2 ->
-		assert(catalogs == 0 || ordered || called && firstHour && AS_MADE);
-		catalogs++; called = false; ordered = false;
+		assert(catalogs == 0 || ordered);
+		catalogs++; ordered = false;
 		for (i : 0 .. NODES - 1) {
 			assert(belongs[i] == 0 && SEEN(i) == 0);
 			if :: up[i] -> belongs[i] = catalogs; marked[i] = false :: else fi
