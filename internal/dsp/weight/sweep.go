@@ -17,7 +17,8 @@
 //   - A value's leak is a sum over spreads, which begin at the channel's blur and grow fourfold. Each term is how far its
 //     valid spectra change if the edges of all gaps and ends, as straight ramps, are smeared by that spread, times the share
 //     of an impulse's energy that may come so far: see recipe.Probes. The value is 0 if its leak is over 1.5 times its
-//     noise, or 4 times that of all the channels that one edge meets at once.
+//     noise, or 4 times that of all the channels that one edge meets at once. Further terms move the ramps of an
+//     outer window, and draw out those of a profile.
 //   - What is lost in two ways, as in a swept gap and beyond an end, counts once. Padding is no gap of voltages.
 //   - A fine channel's band is its own share of the input channel. With real samples and a DM, a complex sample is lost
 //     if either real one is.
