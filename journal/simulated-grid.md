@@ -36,7 +36,7 @@ and of 0.08 to 0.15 between a node's two halves of a job. Bytes also went ahead 
 | DM 71 | 4.8 to 7.5 | 4.7 | 5.7, 8.3 |
 | DM 500 | 8.7 to 13.8 | 8.3 | 11.6, 15.8 |
 
-The suites `burst` and `full` draw jobs as `bench mixed` does. At full load the modelled cluster has idle nodes, where the real one had none, so the model overrates moves there.
+The suite `full` draws jobs about as `bench mixed` does, and [three others](crowd-in-the-model.md) play its own scripts. At full load the modelled cluster has idle nodes, where the real one had none, so the model overrates moves there.
 
 ## The bound and the driver's time
 
