@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/faults/history"
 	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version/versiontest"
 )
 
 // slowest is the longest that a client may wait for anything. No fault lasts more than 20 s.
@@ -25,6 +26,9 @@ func (s *stage) finish(buffers int64) {
 	s.ExpectTwoCopies()
 	s.awaitMargins()
 	s.awaitDecodable()
+	if err := versiontest.CheckReferences(s.catalogNow()); err != nil {
+		s.log.Miss(history.Collected, "%v", err)
+	}
 	if s.catalogNow()[catalog.RestoredKey] != nil {
 		s.expectOnlyForgotten()
 		s.Administer("purging lost+found", func(c *client.Client) error { return c.PurgeFound(s.life) })

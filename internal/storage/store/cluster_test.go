@@ -66,8 +66,9 @@ type cluster struct {
 	routes   []atomic.Pointer[http.ServeMux]
 	halts    []func()
 
-	unasked   *bool // whether the janitor seals, if not as by default
-	twoCopies bool  // no disk has room to spare for further copies of rows
+	unasked    *bool // whether the janitor seals, if not as by default
+	twoCopies  bool  // no disk has room to spare for further copies of rows
+	miscounted bool  // the test has spoilt the references to holdings on purpose
 
 	root      string       // of the segments' directories, which only a cache needs
 	scratches atomic.Int64 // the nameless files that are open
@@ -97,6 +98,9 @@ func newCluster(t testing.TB, nodes int) *cluster {
 	t.Cleanup(func() {
 		for node := range nodes {
 			c.halt(node)
+		}
+		if !c.miscounted && !t.Failed() {
+			c.must(c.checkReferences(context.WithoutCancel(c.ctx)))
 		}
 	})
 	return c

@@ -62,6 +62,9 @@ func (c *Cluster) Start(id int) {
 	c.settle(id, view.Boot(id))
 }
 
+// NewClient returns a client of the catalog that works whichever nodes are stopped.
+func (c *Cluster) NewClient() *catalog.Catalog { return catalogtest.Client(c.t, 0, c.server) }
+
 // Stop ends a node's session, so that it is down and its pins and claims are gone.
 func (c *Cluster) Stop(id int) {
 	c.stops[id]()
