@@ -18,6 +18,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/trust"
 	"github.com/kestrel-ridge/chirpdb/internal/job/archive"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/holding"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
@@ -101,7 +102,7 @@ func (f *filler) addVersions(n, withFiles int) {
 				check(os.Link(linked, f.path(c)))
 			}
 		}
-		if ops = append(ops, v.Put(), v.NewHolding().Put()); v.Version == 10 {
+		if ops = append(append(ops, v.Put()), must(holding.Create(v.NewHolding()))...); v.Version == 10 {
 			ops = append(ops, head(&v))
 		}
 		if batch := ops; (i+1)%perCommit == 0 {
@@ -176,5 +177,5 @@ func (f *filler) addRecording(name string, pieces int, batchBytes int64, open bo
 	if open {
 		held.Tree, held.Folded = must(b.Flush()), int64(folded)
 	}
-	f.commit(append(ops, v.Put(), held.Put())...)
+	f.commit(append(append(ops, v.Put()), must(holding.Create(held))...)...)
 }

@@ -230,8 +230,8 @@ func (col *Collector) settleOwner(ctx context.Context, o *version.Owner, files [
 	for _, f := range files {
 		l, labelled := label.Parse(f.Label)
 		switch holding := o.Holdings[l.Holding()]; {
-		//guard:collect-held !holding.Keeps(f.Name) => true
-		case labelled && !holding.Keeps(f.Name):
+		//guard:collect-held !version.Keeps(holding, f.Name) => true
+		case labelled && !version.Keeps(holding, f.Name):
 			garbage = append(garbage, f)
 		case !labelled || holding.Trimmed:
 			unknown = append(unknown, f)

@@ -26,6 +26,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/holding"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/read"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
@@ -338,35 +339,39 @@ func (in *Ingester) open(ctx context.Context, v, base *version.Version, h versio
 	//guard:begin-head h.Same
 	conds := []catalog.Cond{h.Same}
 	ops := append([]catalog.Op{h.Put().IfRoom(), event.OfSignal(ctx, action, v.Ref(), fmt.Sprintf("owner %s, %s", v.Owner, v.Access))}, with...)
-	v.Held = v.NewHolding()
+	v.Held = new(v.NewHolding())
+	var parent *version.Holding
 	if base != nil {
-		parent, err := s.Holding(ctx, base.Holding)
-		if err != nil {
+		var err error
+		if parent, err = s.Holding(ctx, base.Holding); err != nil {
 			return err
 		}
-		parent.Refs, parent.Appended = parent.Refs+1, true
 		v.Held.Parent, v.Held.Tree = parent.ID, parent.Tree
 		marked, marks, err := s.PassOnDegraded(ctx, base.Ref(), func() ([]signal.Ref, error) { return []signal.Ref{v.Ref()}, nil })
 		if err != nil {
 			return err
 		}
 		//guard:append-base base.Same
-		//guard:append-parent parent.Same
 		//guard:append-hurt marked
-		conds, ops = append(conds, base.Same, parent.Same, marked), append(append(ops, parent.Put()), marks...)
+		conds, ops = append(conds, base.Same, marked), append(ops, marks...)
 	}
-	writtenBy := func(owner uint64) []catalog.Op {
+	commitAs := func(owner uint64, commit func([]catalog.Cond, []catalog.Op) error) error {
 		v.Ingest.Writer, v.Holding.Owner, v.Held.ID.Owner = owner, owner, owner
 		version.Count(&v.Signal, v.All().Totals())
-		return append(ops, v.Put(), v.Held.Put(), s.Renew(owner))
+		same, saved, err := holding.Apply(holding.Graph{parent}, holding.Edit{Save: []holding.Holding{*v.Held}, Refer: []holding.ID{v.Holding}})
+		if err != nil {
+			return err
+		}
+		//guard:append-parent same
+		return commit(append(conds, same...), append(append(ops, saved...), v.Put(), s.Renew(owner)))
 	}
 	if v.Samples == v.Ingest.Base {
-		return s.CommitOpening(ctx, v, conds, writtenBy(rand.Uint64())...)
+		return commitAs(rand.Uint64(), func(conds []catalog.Cond, ops []catalog.Op) error { return s.CommitOpening(ctx, v, conds, ops...) })
 	}
 	return s.AsMover(ctx, func(w *version.Mover) (err error) {
 		if v.Held.Tree, err = in.bridge(ctx, w, &v.Record, v.Held.Tree); err != nil {
 			return err
 		}
-		return w.Commit(ctx, v.All(), conds, writtenBy(w.Owner)...)
+		return commitAs(w.Owner, func(conds []catalog.Cond, ops []catalog.Op) error { return w.Commit(ctx, v.All(), conds, ops...) })
 	})
 }

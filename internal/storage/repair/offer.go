@@ -268,7 +268,7 @@ func (rep *Repairer) stillHeld(ctx context.Context, seg *segment.Segment, entrie
 	}
 	found, err := rep.versions.Holdings(ctx, ids)
 	for i, e := range entries {
-		if !found[ids[i]].Keeps(e.Name) {
+		if !version.Keeps(found[ids[i]], e.Name) {
 			rep.collector.Recheck(e.Name.Owner)
 			continue
 		}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/holding"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
@@ -73,7 +74,7 @@ func (rw *Rewriter) proveHoldings(ctx context.Context, v *version.Version, has v
 	listers, unproven, unread := upkeep.Owners{own: true}, upkeep.Owners{own: v.IsUnproven()}, upkeep.Owners{own: v.IsUnproven()}
 	for _, held := range has.Unproven {
 		owner, sealed := held.ID.Owner, !held.Code.IsCopies()
-		listers[owner], unproven[owner], unread[owner] = true, sealed, sealed && held.Proof != version.ReadBack
+		listers[owner], unproven[owner], unread[owner] = true, sealed, sealed && held.Proof != holding.ReadBack
 	}
 	filesOf := func(some upkeep.Owners) iter.Seq2[replica.Piece, error] {
 		return filesAmong(v.All(), rw.versions.Opener(ctx, segment.Background, v.Groups), listers.Wrote, some.Wrote)
@@ -87,12 +88,12 @@ func (rw *Rewriter) proveHoldings(ctx context.Context, v *version.Version, has v
 	//guard:proof-lists-whole partial => make(replica.PartialStripes)
 	for stripe := range partial {
 		slog.Warn("an earlier release left some stripes without their parity, so they will be sealed afresh", "signal", v.Ref(), "stripes", len(partial))
-		return cmp.Or(rw.versions.SetProof(ctx, version.HoldingID{Owner: stripe.Owner}, version.Partial), version.ErrRaced)
+		return cmp.Or(rw.versions.SetProof(ctx, version.HoldingID{Owner: stripe.Owner}, holding.Partial), version.ErrRaced)
 	}
-	proof, restored := version.Proven, upkeep.Owners{}
+	proof, restored := holding.Proven, upkeep.Owners{}
 	isLost := func(_ context.Context, p replica.Piece, found []replica.Condition) bool {
 		if p.IsUnwritten() {
-			if proof = version.ReadBack; found[0].Readable() {
+			if proof = holding.ReadBack; found[0].Readable() {
 				restored[p.Copies[0].File.Owner] = true
 			}
 		}
@@ -100,7 +101,7 @@ func (rw *Rewriter) proveHoldings(ctx context.Context, v *version.Version, has v
 	}
 	err := rw.showWhole(ctx, v, has.Code, filesOf(unproven), replica.ByName, isLost) // so that no try reads everything only to fail
 	for owner := range restored {                                                    // such a piece has no parity
-		return cmp.Or(rw.versions.SetProof(ctx, version.HoldingID{Owner: owner}, version.Partial), version.ErrRaced)
+		return cmp.Or(rw.versions.SetProof(ctx, version.HoldingID{Owner: owner}, holding.Partial), version.ErrRaced)
 	}
 	if err != nil {
 		return err
@@ -118,7 +119,7 @@ func (rw *Rewriter) proveHoldings(ctx context.Context, v *version.Version, has v
 			return err
 		}
 	}
-	if proof != version.Proven {
+	if proof != holding.Proven {
 		return errs.Unavailable.Errorf("%s has lost rows, so it can't be proven, though its other rows are sealed: %w", v.Ref(), errLostRows)
 	}
 	return nil

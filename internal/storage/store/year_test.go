@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/holding"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/safety"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
@@ -45,7 +46,9 @@ func (c *cluster) storeHour(name string, bytes, batchBytes int64, open bool) {
 		held := v.NewHolding()
 		tree, err := w.Flush()
 		held.Tree, held.Folded = tree, max(0, n-500)
-		c.commit(append(ops, v.Put(), held.Put())...)
+		c.must(err)
+		created, err := holding.Create(held)
+		c.commit(append(append(ops, created...), v.Put())...)
 		return err
 	}))
 }

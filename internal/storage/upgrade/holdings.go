@@ -60,7 +60,8 @@ func (u *Upgrader) holdLoad(ctx context.Context, e catalog.Entry) ([]catalog.Op,
 		return nil, err
 	}
 	// Its files may name groups that had moved. The janitor then copies them to their homes.
-	return append(l.Hold(folded.Tree, folded.Count), catalog.Delete(tree.Key), version.MarkDegraded(l.Ref())), nil
+	ops, err := l.Hold(folded.Tree, folded.Count)
+	return append(ops, catalog.Delete(tree.Key), version.MarkDegraded(l.Ref())), err
 }
 
 // markIfNoted has the janitor look at a holding, if it is that of an open ingest with notes. That then gets one which the holding lists.

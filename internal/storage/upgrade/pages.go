@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/holding"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
@@ -145,7 +146,7 @@ func (u *Upgrader) convertAs(ctx context.Context, w *version.Mover, o *old) erro
 		}
 		ops = append(ops, u.versions.AskSeal(&v.Record)...)
 	}
-	held := v.NewHolding()
+	held := new(v.NewHolding())
 	if v.Open {
 		in := *v.Ingest
 		ops = append(ops, catalog.Delete(version.LiveKey(in.Writer)))
@@ -169,9 +170,13 @@ func (u *Upgrader) convertAs(ctx context.Context, w *version.Mover, o *old) erro
 		ops = append(ops, version.MarkDegraded(v.Ref()))
 	}
 	keep := u.versions.KeepOldNames(o.Owners, held)
+	created, err := holding.Create(*held)
+	if err != nil {
+		return err
+	}
 	//guard:upgrade-extent same
 	//guard:upgrade-record o.Same
-	return w.Commit(ctx, v.All(), append(same, o.Same), append(ops, keep, v.Put(), held.Put())...)
+	return w.Commit(ctx, v.All(), append(same, o.Same), append(slices.Concat(ops, created), keep, v.Put())...)
 }
 
 // adopt links pieces' copies, and replaces those that are lost. A piece is listed where it was, and left to repair, if it has

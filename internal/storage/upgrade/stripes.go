@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/holding"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -28,10 +29,10 @@ func (u *Upgrader) doubtStripes(ctx context.Context) error {
 			return []catalog.Op{s.MarkUnsealed(&r)}, nil
 		}
 		held, err := s.Holding(ctx, r.Holding)
-		if err != nil || held.Proof == version.Proven {
+		if err != nil || held.Proof == holding.Proven {
 			return nil, err
 		}
-		r.Seal.Proven, held.Proof = false, version.ReadBack
+		r.Seal.Proven, held.Proof = false, holding.ReadBack
 		return []catalog.Op{r.Put(), held.Put(), s.MarkUnsealed(&r)}, nil
 	})
 }

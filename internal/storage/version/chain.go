@@ -9,6 +9,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/holding"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 )
@@ -16,23 +17,7 @@ import (
 // A version's rows lie in a chain of holdings: its own, and the parents that it continues. Each has its own code and proof,
 // and may outlive its version. So whatever asks how safe a version's rows are asks the chain, and not the record.
 //
-// Invariants:
-//  1. The parent of a holding with stripes has stripes of the same code.
-//  2. The parent of a Proven holding is Proven, and so is the holding of a proven version.
-
-// Proof is what is known of a holding's stripes.
-type Proof string
-
-const (
-	// Unproven stripes have only been written.
-	Unproven Proof = ""
-	// ReadBack ones have been read from their devices, but an earlier release did not check their list, or their chain has lost rows.
-	ReadBack Proof = "read-back"
-	// Proven ones are listed whole, and each file has been read from its device.
-	Proven Proof = "proven"
-	// Partial ones are listed without some of their pieces, or have lost some. No repair can make them whole, so they must be sealed afresh.
-	Partial Proof = "partial"
-)
+// Package holding states the invariants of a chain. Besides those, the holding of a proven version is Proven.
 
 // Chain yields a holding and then its parents. It ends at the first error.
 func (s *Store) Chain(ctx context.Context, newest HoldingID) iter.Seq2[*Holding, error] {
@@ -143,11 +128,11 @@ func (s *Store) stripesIn(ctx context.Context, id HoldingID) (all Stripes, passe
 		if err != nil {
 			return all, nil, err
 		}
-		if all.Code = held.Code; held.Proof == Proven {
+		if all.Code = held.Code; held.Proof == holding.Proven {
 			break
 		}
 		if passed = append(passed, held); !held.Code.IsCopies() {
-			all.Unproven, all.Partial = passed, all.Partial || held.Proof == Partial
+			all.Unproven, all.Partial = passed, all.Partial || held.Proof == holding.Partial
 		}
 	}
 	return all, passed, nil
@@ -179,12 +164,12 @@ func (st Stripes) Cramped(room placement.Room) bool {
 // NamesWithUnprovenStripes walks all the holdings, and returns the names of those whose stripes are not Proven.
 func (s *Store) NamesWithUnprovenStripes(ctx context.Context) (map[string]bool, error) {
 	names := map[string]bool{}
-	for e, err := range s.Walk(ctx, holdingPrefix, maxPage, maxPage) {
+	for e, err := range s.Walk(ctx, holding.Prefix, maxPage, maxPage) {
 		var held Holding
 		if err := cmp.Or(err, e.Decode(&held)); err != nil {
 			return nil, err
 		}
-		if !held.Code.IsCopies() && held.Proof != Proven {
+		if !held.Code.IsCopies() && held.Proof != holding.Proven {
 			names[held.Ref.Name] = true
 		}
 	}
@@ -192,16 +177,24 @@ func (s *Store) NamesWithUnprovenStripes(ctx context.Context) (map[string]bool, 
 }
 
 // SetProof records what has been found of a holding's stripes. The users of a Partial one are marked as degraded, so that status and maintenance go by their files.
-func (s *Store) SetProof(ctx context.Context, id HoldingID, proof Proof) error {
+func (s *Store) SetProof(ctx context.Context, id HoldingID, proof holding.Proof) error {
 	return UntilSettled(ctx, func() error { // an append that begins must not waste the reading
 		found, err := s.Holdings(ctx, []HoldingID{id})
 		held := found[id]
 		if err != nil || held == nil {
 			return err
 		}
-		held.Proof = proof
-		ops := []catalog.Op{held.Put()}
-		if proof == Partial {
+		next, graph := *held, holding.Graph{held, nil}
+		if next.Proof = proof; proof == holding.Proven {
+			if graph[1], err = s.holdingIfAny(ctx, held.Parent); err != nil {
+				return err
+			}
+		}
+		same, ops, err := holding.Apply(graph, holding.Edit{Save: []Holding{next}})
+		if err != nil {
+			return err
+		}
+		if proof == holding.Partial {
 			users, err := s.Users(ctx, held, catalog.MaxOps/2)
 			if err != nil {
 				return err
@@ -210,8 +203,8 @@ func (s *Store) SetProof(ctx context.Context, id HoldingID, proof Proof) error {
 				ops = append(ops, MarkDegraded(ref))
 			}
 		}
-		//guard:proof-holding held.Same
-		return s.Commit(ctx, []catalog.Cond{held.Same}, ops...)
+		//guard:proof-holding same
+		return s.Commit(ctx, same, ops...)
 	})
 }
 

@@ -73,15 +73,6 @@ func (r *Record) sharedBytes() (n int) {
 	return n
 }
 
-// put returns the changes that keep c for the results of an owner, and its holding.
-func (c *common) put(owner uint64, results int) (HoldingID, []catalog.Op) {
-	if c == nil {
-		return HoldingID{}, nil
-	}
-	h := &Holding{ID: HoldingID{owner, results}, Refs: results}
-	return h.ID, []catalog.Op{h.Put(), catalog.PutJSON(h.ID.key(commonPrefix), c)}
-}
-
 // share has a whole record be saved without its common parts.
 func (r *Record) share(c *common, id HoldingID) {
 	if c != nil {
@@ -108,7 +99,7 @@ func (s *Store) complete(ctx context.Context, r *Record, known map[HoldingID]*co
 	}
 	id := r.Common.Holding
 	if known[id] == nil {
-		found, _, err := s.Catalog.List(ctx, id.key(commonPrefix), catalog.ListOptions{})
+		found, _, err := s.Catalog.List(ctx, id.Key(commonPrefix), catalog.ListOptions{})
 		if err != nil || len(found) == 0 {
 			return cmp.Or(err, ErrRaced)
 		}

@@ -6,12 +6,11 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/holding"
 )
 
 // The spare of an append to a sealed recording continues that one's stripes. When those must go, the spare is cut from them,
 // and keeps its own copies for the rest of its time. Those are all that a read or a job ever takes from it.
-//
-// Invariant: nothing continues a holding that has been cut, but for the rest of the same spare.
 
 // ErrSpareShared says that a spare can't be cut until the later versions have given it up.
 var ErrSpareShared = errs.Unavailable.Errorf("a later version still continues its spare")
@@ -32,15 +31,12 @@ func (s *Store) MustCutSpare(ctx context.Context, r *Record) (bool, error) {
 // CutSpare has such a spare give up all but the copies that only it keeps, if showWhole returns nil.
 // It returns the version of the holding from which it has been cut, whose own spare that may be.
 func (s *Store) CutSpare(ctx context.Context, v *Version, showWhole func() error) (earlier signal.Ref, _ error) {
-	var kept []*Holding
+	var kept holding.Graph
 	var parent *Holding
-	conds := []catalog.Cond{v.Same}
 	for held, err := range s.Chain(ctx, v.Spare) {
 		if err != nil {
 			return earlier, err
 		}
-		//guard:cut-holdings held.Same
-		conds = append(conds, held.Same)
 		//guard:cut-unshared held.Refs > 1
 		if held.Refs > 1 || !held.Code.IsCopies() || len(kept) == catalog.MaxOps/2 {
 			parent = held
@@ -57,11 +53,16 @@ func (s *Store) CutSpare(ctx context.Context, v *Version, showWhole func() error
 	if err := showWhole(); err != nil {
 		return earlier, err
 	}
-	kept[len(kept)-1].Parent = HoldingID{}
-	ops := parent.Release()
-	for _, held := range kept {
-		held.CutAt = parent.Totals().To
-		ops = append(ops, held.Put())
+	cut := make([]Holding, len(kept))
+	for i, held := range kept {
+		cut[i] = *held
+		cut[i].CutAt = parent.Totals().To
 	}
-	return parent.Ref, s.Commit(ctx, conds, ops...)
+	cut[len(cut)-1].Parent = HoldingID{}
+	same, ops, err := holding.Apply(append(kept, parent), holding.Edit{Save: cut})
+	if err != nil {
+		return earlier, err
+	}
+	//guard:cut-holdings same
+	return parent.Ref, s.Commit(ctx, append(same, v.Same), ops...)
 }

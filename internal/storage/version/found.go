@@ -26,11 +26,15 @@ func (w *Mover) AddWhereTheyLie(files []replica.Piece) error {
 
 // PublishFound commits the files that have been added, all of which one owner wrote, as part of lost+found. It ends the mover.
 func (w *Mover) PublishFound(ctx context.Context, writer uint64) (err error) {
-	held := &Holding{ID: HoldingID{Owner: w.Owner}, Ref: FoundHolding{w.Owner, writer}.Ref(), Refs: 1, Code: w.Code}
+	held := Holding{ID: HoldingID{Owner: w.Owner}, Ref: FoundHolding{w.Owner, writer}.Ref(), Code: w.Code}
 	if held.Tree, err = w.Flush(); err != nil {
 		return err
 	}
-	return w.Commit(ctx, &manifest.Page{Children: held.Tree}, nil, append(held.putNameless(), w.ending(held.Ref)...)...)
+	ops, err := createNameless(held)
+	if err != nil {
+		return err
+	}
+	return w.Commit(ctx, &manifest.Page{Children: held.Tree}, nil, append(ops, w.ending(held.Ref)...)...)
 }
 
 // FoundHolding is a holding in lost+found, with links to files that Writer wrote.
@@ -81,9 +85,13 @@ func (s *Store) FreeFound(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		same, ops, err := release(held)
+		if err != nil {
+			return err
+		}
 		//guard:found-listed e.Same()
-		//guard:found-holding held.Same
-		return s.Commit(ctx, []catalog.Cond{e.Same(), held.Same}, append(held.Release(), catalog.Delete(e.Key))...)
+		//guard:found-holding same
+		return s.Commit(ctx, append(same, e.Same()), append(ops, catalog.Delete(e.Key))...)
 	})
 }
 

@@ -9,14 +9,14 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/holding"
 )
 
 // The catalog's keys. REF is a name, a space and a zero-padded version, so that keys sort by name
-// and then by version. OWNER is 16 hexadecimal digits, and HOLDING is OWNER/INDEX.
+// and then by version. OWNER is 16 hexadecimal digits, and HOLDING is OWNER/INDEX. Package holding has two more.
 const (
 	headPrefix     = "table/name/"        // NAME: a Head, kept for ever
 	RecordPrefix   = "table/version/"     // REF: a Record
-	holdingPrefix  = "table/holding/"     // HOLDING: a Holding
 	commonPrefix   = "table/common/"      // HOLDING: what the records of a job's results repeat
 	tailPrefix     = "table/tail/"        // OWNER/INDEX: the pieces of a batch that is in no leaf yet
 	loadPrefix     = "table/load/"        // OWNER/about: what a load is to make
@@ -26,7 +26,6 @@ const (
 	joinedPrefix   = "table/joined/"      // REF/REF: the second is a join that reads the first, whose number it holds
 	sourcePrefix   = "table/source/"      // NAME SOURCE/VERSION: that version added a file with no start time
 	dropPrefix     = "table/drop/"        // REF: dropped, and to be purged once unpinned
-	freePrefix     = "table/free/"        // HOLDING: nothing refers to it, and it is to be deleted
 	freedPrefix    = "table/freed/"       // BUCKET: the last owners, of those that end so, to have had a holding deleted
 	expiryPrefix   = "table/expiry/"      // TIME/REF: to be dropped then
 	trashPrefix    = "table/trash/"       // TIME/REF: a dropped recording, to be purged then
@@ -95,7 +94,7 @@ func notice(prefix string, at time.Time, owners []uint64) catalog.Op {
 // LiveKey exists while an owner may publish files.
 func LiveKey(owner uint64) string { return fmt.Sprintf("%s%016x", livePrefix, owner) }
 
-func holdingsOf(owner uint64) string { return fmt.Sprintf("%s%016x/", holdingPrefix, owner) }
+func holdingsOf(owner uint64) string { return fmt.Sprintf("%s%016x/", holding.Prefix, owner) }
 
 // TailOf is the prefix of an open ingest's batches.
 func TailOf(owner uint64) string { return fmt.Sprintf("%s%016x/", tailPrefix, owner) }

@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/access"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/holding"
 )
 
 // NotFound is the error for a version that does not exist.
@@ -118,7 +119,7 @@ func (s *Store) loadOpen(ctx context.Context, v *Version) error {
 
 // openKeys returns the prefixes of an open ingest's holding and tail.
 func (r *Record) openKeys() []string {
-	return []string{r.Holding.key(holdingPrefix), TailOf(r.Holding.Owner)}
+	return []string{r.Holding.Key(holding.Prefix), TailOf(r.Holding.Owner)}
 }
 
 // takeOpen decodes what was found under openKeys.
@@ -126,7 +127,7 @@ func (v *Version) takeOpen(found [][]catalog.Entry) (err error) {
 	if len(found[0]) == 0 {
 		return ErrRaced
 	}
-	if v.Held, err = decodeHolding(found[0][0]); err != nil || !v.Held.Open {
+	if v.Held, err = holding.Decode(found[0][0]); err != nil || !v.Held.Open {
 		return cmp.Or(err, ErrRaced)
 	}
 	v.Tail, err = decodeTail(found[1])

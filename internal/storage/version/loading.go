@@ -6,12 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/holding"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
@@ -53,15 +55,19 @@ func (s *Store) RegisterLoad(ctx context.Context, l *Loading) error {
 		return err
 	}
 	l.Writer = rand.Uint64()
-	return s.Commit(ctx, nil, append(l.Hold(nil, 0), catalog.PutJSON(l.key("about"), l).IfRoom(), s.renewLoad(l))...)
+	ops, err := l.Hold(nil, 0)
+	if err != nil {
+		return err
+	}
+	return s.Commit(ctx, nil, append(ops, catalog.PutJSON(l.key("about"), l).IfRoom(), s.renewLoad(l))...)
 }
 
 // Ref returns the reference of the load's holding.
 func (l *Loading) Ref() signal.Ref { return ForLoad.ref(l.Record.Name, l.Writer) }
 
 // Hold returns the changes that make the load's holding, with a tree that lists its first few pieces.
-func (l *Loading) Hold(tree []manifest.Child, folded int64) []catalog.Op {
-	return (&Holding{ID: HoldingID{Owner: l.Writer}, Ref: l.Ref(), Refs: 1, Open: true, OnSegments: l.Record.OnSegments, Tree: tree, Folded: folded}).putNameless()
+func (l *Loading) Hold(tree []manifest.Child, folded int64) ([]catalog.Op, error) {
+	return createNameless(Holding{ID: HoldingID{Owner: l.Writer}, Ref: l.Ref(), Open: true, OnSegments: l.Record.OnSegments, Tree: tree, Folded: folded})
 }
 
 // Loading returns a load that is under way.
@@ -237,12 +243,17 @@ func (s *Store) CommitLoad(ctx context.Context, l *Loading) error {
 		}
 		held := v.NewHolding()
 		held.Trimmed = true // of its earlier pages, and of pieces that were sent twice or written anew
+		// The reference passes from the load's key to the record.
+		same, saved, err := holding.Apply(holding.Graph{have.Held}, holding.Edit{Save: []Holding{held}})
+		if err != nil {
+			return err
+		}
 		ops = append(ops, v.Put(), event.OfSignal(ctx, "load", v.Ref(), fmt.Sprintf("owner %s, %s; %s", v.Owner, v.Access, l.Origin)))
-		ops = append(ops, held.Put(), catalog.Delete(have.Same.Key), catalog.DeletePrefix(TailOf(l.Writer)), SweepNotice([]uint64{l.Writer}))
-		ops = append(ops, s.AskSeal(v)...)
+		ops = append(ops, catalog.Delete(have.Same.Key), catalog.DeletePrefix(TailOf(l.Writer)), SweepNotice([]uint64{l.Writer}))
+		ops = slices.Concat(ops, saved, s.AskSeal(v), endLoad(l.Writer))
 		//guard:load-live catalog.Exists(LiveKey(l.Writer))
-		//guard:load-tree have.Held.Same
+		//guard:load-tree same
 		//guard:load-epoch InEpoch(groups)
-		return s.Commit(ctx, append(conds, catalog.Exists(LiveKey(l.Writer)), have.Held.Same, InEpoch(groups)), append(ops, endLoad(l.Writer)...)...)
+		return s.Commit(ctx, append(slices.Concat(conds, same), catalog.Exists(LiveKey(l.Writer)), InEpoch(groups)), ops...)
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/holding"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
@@ -73,9 +74,14 @@ func (s *Store) freeFormer(ctx context.Context, h *Holding) error {
 	if err != nil {
 		return err
 	}
-	h.Former = HoldingID{}
-	//guard:former-holdings []catalog.Cond{h.Same, former.Same}
-	return s.Commit(ctx, []catalog.Cond{h.Same, former.Same}, append(former.Release(), h.Put())...)
+	next := *h
+	next.Former = HoldingID{}
+	same, ops, err := holding.Apply(holding.Graph{h, former}, holding.Edit{Save: []Holding{next}})
+	if err != nil {
+		return err
+	}
+	//guard:former-holdings same
+	return s.Commit(ctx, same, ops...)
 }
 
 // NoteRestored is for whoever has just written a lost piece of a version again. Any move that has taken the piece for lost
@@ -118,7 +124,7 @@ func (s *Store) AskReseal(ctx context.Context, name string, id HoldingID) error 
 			unknown = append(unknown, held)
 		}
 		for _, held := range slices.Backward(unknown) {
-			if continues[held.ID] = continues[held.Parent]; continues[held.ID] && held.Proof == Proven {
+			if continues[held.ID] = continues[held.Parent]; continues[held.ID] && held.Proof == holding.Proven {
 				above = append(above, held)
 			}
 		}
@@ -127,11 +133,11 @@ func (s *Store) AskReseal(ctx context.Context, name string, id HoldingID) error 
 		}
 	}
 	for _, held := range slices.Backward(above) {
-		if err := s.SetProof(ctx, held.ID, ReadBack); err != nil {
+		if err := s.SetProof(ctx, held.ID, holding.ReadBack); err != nil {
 			return err
 		}
 	}
-	if err := s.SetProof(ctx, id, Partial); err != nil {
+	if err := s.SetProof(ctx, id, holding.Partial); err != nil {
 		return err
 	}
 	for _, ref := range users {

@@ -10,6 +10,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/holding"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
@@ -55,6 +56,8 @@ type Mover struct {
 	seal     *api.Seal
 	spare    HoldingID
 	former   HoldingID
+	replaced holding.Graph
+	edit     holding.Edit
 	// handedOn is set once a commit has deleted its live key, or given that to an ingest.
 	handedOn   bool
 	registered int64                 // the revision of its live key
@@ -86,13 +89,8 @@ func (w *Mover) Extend(ctx context.Context, base HoldingID) (err error) {
 	if w.base, err = w.store.Holding(ctx, base); err != nil {
 		return err
 	}
-	//guard:mover-base-held w.base.Refs == 0
-	//guard:mover-base-uncut w.base.CutAt > 0
-	if w.base.Refs == 0 || w.base.CutAt > 0 {
-		return ErrRaced
-	}
-	if !w.Code.IsCopies() && w.base.Code != w.Code {
-		return errs.Corrupt.Errorf("stripes of %s can't continue %s, which has %s", w.Code, w.base.Ref, w.base.Code)
+	if err := w.base.MayBeContinued(w.Code); err != nil {
+		return err
 	}
 	return w.Continue(w.base.Tree)
 }
@@ -274,8 +272,10 @@ func (w *Mover) finish(ctx context.Context, v *Record) (*manifest.Page, []catalo
 	if w.base != nil {
 		held.Parent = w.base.ID
 	}
-	same, shared := w.shareBase()
-	return &manifest.Page{Children: held.Tree}, append(conds, same...), slices.Concat(ops, shared, []catalog.Op{held.Put()}, w.ending(v.Ref())), nil
+	w.edit.Save, w.edit.Refer = append(w.edit.Save, held), []HoldingID{held.ID, v.Spare}
+	same, saved, err := holding.Apply(append(w.replaced, w.base), w.edit)
+	//guard:mover-holdings same
+	return &manifest.Page{Children: held.Tree}, append(conds, same...), slices.Concat(ops, saved, w.ending(v.Ref())), err
 }
 
 // ending returns the changes that end a mover whose files are committed for a reference.
@@ -285,17 +285,6 @@ func (w *Mover) ending(ref signal.Ref) []catalog.Op {
 		ops = append(ops, MarkDegraded(ref))
 	}
 	return ops
-}
-
-// shareBase returns the part of a transaction that gives the mover's base, if it has one, another child.
-func (w *Mover) shareBase() ([]catalog.Cond, []catalog.Op) {
-	base := w.base
-	if base == nil {
-		return nil, nil
-	}
-	base.Refs, base.Appended = base.Refs+1, true
-	//guard:mover-base base.Same
-	return []catalog.Cond{base.Same}, []catalog.Op{base.Put()}
 }
 
 // AdoptAll adopts and adds the pieces of some orders, or returns the first error.

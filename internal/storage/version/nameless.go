@@ -9,6 +9,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/holding"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
@@ -51,10 +52,13 @@ func Title(ref signal.Ref) string {
 	return map[Purpose]string{"": ref.String(), ForLoad: "the load of " + subject, ForJob: "job " + subject, ForFound: "lost+found"}[purpose]
 }
 
-// putNameless saves a nameless holding, and the key by which its reference finds it.
-func (h *Holding) putNameless() []catalog.Op {
-	return []catalog.Op{h.Put(), catalog.PutJSON(RefKey(namelessPrefix, h.Ref), h.ID)}
+// createNameless returns the changes that store a new nameless holding, and the key that refers to it.
+func createNameless(h Holding) ([]catalog.Op, error) {
+	ops, err := holding.Create(h)
+	return append(ops, putNameless(&h)), err
 }
+
+func putNameless(h *Holding) catalog.Op { return catalog.PutJSON(RefKey(namelessPrefix, h.Ref), h.ID) }
 
 // LoadKept is Load for those who look after files. It also takes a nameless reference, and reads an open ingest's Notes.
 func (s *Store) LoadKept(ctx context.Context, ref signal.Ref) (v *Version, err error) {

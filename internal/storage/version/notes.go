@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/holding"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
@@ -87,9 +88,12 @@ func (s *Store) RenewNote(ctx context.Context, ref signal.Ref) error {
 // CommitOpening is Commit for the transaction that saves a new ingest v and its holding.
 func (s *Store) CommitOpening(ctx context.Context, v *Version, conds []catalog.Cond, ops ...catalog.Op) error {
 	rev, err := s.commitRev(ctx, conds, ops...)
-	if err == nil {
-		v.Held.Same, v.justOpened = catalog.Cond{Key: v.Held.ID.key(holdingPrefix), Rev: rev}, true
+	if err != nil {
+		return err
 	}
+	saved := ops[slices.IndexFunc(ops, func(op catalog.Op) bool { return op.Key() == v.Holding.Key(holding.Prefix) })]
+	v.Held, err = holding.Decode(catalog.Entry{Key: saved.Key(), Value: saved.Value(), Rev: rev})
+	v.justOpened = true
 	return err
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/holding"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
@@ -18,8 +19,7 @@ import (
 // But a file whose label names a holding that has gone is garbage, so the rows of each result are labelled from the start with
 // the holding that the result will have. Until the job commits, that one is open and lists nothing.
 
-// progressIndex is the index of the nameless holding, among its job's.
-const progressIndex = -1
+func progressOf(owner uint64) HoldingID { return HoldingID{Owner: owner, Index: holding.ProgressIndex} }
 
 // Progress is what a section of a job adds to its saved files.
 type Progress struct {
@@ -68,12 +68,12 @@ func (s *Store) commitProgress(ctx context.Context, p Progress, owner uint64, gr
 	}
 	listed := []replica.Piece{file}
 	for i, piece := range p.Pieces {
-		piece.Gaps, piece.Scan = nil, p.ResultOf(i)-progressIndex
+		piece.Gaps, piece.Scan = nil, p.ResultOf(i)-holding.ProgressIndex
 		listed = append(listed, piece)
 	}
 
-	held := &Holding{ID: HoldingID{owner, progressIndex}, Ref: ForJob.ref(p.Job, owner), Refs: 1, Open: true}
-	e, err := s.Catalog.Get(ctx, held.ID.key(holdingPrefix))
+	held := &Holding{ID: progressOf(owner), Ref: ForJob.ref(p.Job, owner), Open: true}
+	e, err := s.Catalog.Get(ctx, held.ID.Key(holding.Prefix))
 	if err := cmp.Or(err, e.Decode(held)); err != nil {
 		return err
 	}
@@ -83,31 +83,46 @@ func (s *Store) commitProgress(ctx context.Context, p Progress, owner uint64, gr
 	if held.Tree, err = b.Flush(); err != nil {
 		return err
 	}
-	ops := held.putNameless()
-	for result := 0; result < p.Results && e.Rev == 0; result++ {
-		ops = append(ops, (&Holding{ID: HoldingID{owner, result}, Ref: held.Ref, Refs: 1, Open: true}).Put())
+	var ops []catalog.Op
+	if held.Same = e.Same(); e.Rev != 0 {
+		ops = append(ops, held.Put())
+	} else {
+		created := []Holding{*held}
+		for result := range p.Results {
+			created = append(created, Holding{ID: HoldingID{Owner: owner, Index: result}, Ref: held.Ref, Open: true})
+		}
+		if ops, err = holding.Create(created...); err != nil {
+			return err
+		}
 	}
 	//guard:checkpoint-live catalog.Exists(LiveKey(owner))
 	//guard:checkpoint-epoch InEpoch(groups)
-	return p.Commit(file, []catalog.Cond{catalog.Exists(LiveKey(owner)), InEpoch(groups), e.Same()}, ops)
+	return p.Commit(file, []catalog.Cond{catalog.Exists(LiveKey(owner)), InEpoch(groups), e.Same()}, append(ops, putNameless(held)))
 }
 
-// Keeper returns the holding that labels a file which this one lists.
-func (h *Holding) Keeper(file replica.Piece) HoldingID {
-	if h.ID.Index == progressIndex {
-		return HoldingID{h.ID.Owner, progressIndex + file.Scan}
+// holdResults returns the changes that store the holdings of a job's results, with their common parts, and give up its checkpoints.
+// Commit them on progress.Same(). They overwrite the empty holdings that a first checkpoint made for the results.
+func holdResults(results []Holding, shared *common, progress catalog.Entry) (ops []catalog.Op, _ error) {
+	var graph holding.Graph
+	edit := holding.Edit{Save: results}
+	for _, held := range results {
+		edit.Refer = append(edit.Refer, held.ID)
 	}
-	return h.ID
-}
-
-// endProgress returns the changes that give up a job's nameless holding as its results are committed, given that holding's entry.
-func endProgress(e catalog.Entry) ([]catalog.Op, error) {
-	held, err := decodeHolding(e)
-	if err != nil || e.Rev == 0 {
-		return nil, err
+	if shared != nil {
+		id := results[0].Parent
+		edit.Save, ops = append(edit.Save, Holding{ID: id}), append(ops, catalog.PutJSON(id.Key(commonPrefix), shared))
 	}
-	held.Tree, held.Open = nil, false
-	return append(held.Release(), catalog.Delete(RefKey(namelessPrefix, held.Ref))), nil
+	if progress.Rev != 0 {
+		held, err := holding.Decode(progress)
+		if err != nil {
+			return nil, err
+		}
+		held.Tree, held.Open = nil, false
+		graph, edit.Save, edit.Release = holding.Graph{held}, append(edit.Save, *held), []HoldingID{held.ID}
+		ops = append(ops, catalog.Delete(RefKey(namelessPrefix, held.Ref)))
+	}
+	_, saved, err := holding.Apply(graph, edit)
+	return append(ops, saved...), err
 }
 
 // ReadSaved reads from a file of a job's progress, as a checkpoint lists it. If that is lost for good, the error is errs.Corrupt.

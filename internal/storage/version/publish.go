@@ -15,6 +15,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/packed"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/holding"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
@@ -99,7 +100,7 @@ func (s *Store) Publish(ctx context.Context, owner string, results []Result, con
 	for _, r := range results {
 		caller = r.Caller.Name
 	}
-	keys := []string{LiveKey(id), EpochKey, catalog.RestoredKey, quotaPrefix + caller, HoldingID{id, progressIndex}.key(holdingPrefix)}
+	keys := []string{LiveKey(id), EpochKey, catalog.RestoredKey, quotaPrefix + caller, progressOf(id).Key(holding.Prefix)}
 	results = slices.Clone(results)
 	for _, r := range results {
 		if err := r.check(id); err != nil {
@@ -111,7 +112,10 @@ func (s *Store) Publish(ctx context.Context, owner string, results []Result, con
 		keys = append(keys, headPrefix+r.Name)
 	}
 	shared := commonOf(results)
-	parent, sharing := shared.put(id, len(results))
+	var parent HoldingID // of the common parts
+	if shared != nil {
+		parent = HoldingID{Owner: id, Index: len(results)}
+	}
 	var versions []int64
 	var refused []catalog.Cond // our own conditions in the last try
 	var verified int64         // the epoch in which the copies were last known good
@@ -155,7 +159,7 @@ func (s *Store) Publish(ctx context.Context, owner string, results []Result, con
 		if err != nil {
 			return err
 		}
-		changes := make([][]catalog.Op, len(results))
+		changes, held := make([][]catalog.Op, len(results)), make([]Holding, len(results))
 		versions = make([]int64, len(results))
 		//guard:publish-looks-again epoch.Rev > max(live.Rev, verified)
 		audited := epoch.Rev > max(live.Rev, verified)
@@ -170,7 +174,7 @@ func (s *Store) Publish(ctx context.Context, owner string, results []Result, con
 				var check errgroup.Group // reads the catalog while the manifest is written
 				check.Go(func() error { return s.takesResult(each, results[i].Caller, h) })
 				var v *Record
-				v, changes[i], err = s.prepare(each, HoldingID{id, i}, &results[i], h, groups, audited)
+				v, changes[i], err = s.prepare(each, HoldingID{Owner: id, Index: i}, &results[i], h, groups, audited)
 				err = cmp.Or(check.Wait(), err)
 				if lost, ok := errors.AsType[*replica.LostError](err); ok {
 					lost.Result = i
@@ -179,21 +183,21 @@ func (s *Store) Publish(ctx context.Context, owner string, results []Result, con
 					return err
 				}
 				v.share(shared, parent)
-				held := v.NewHolding()
-				versions[i], held.Parent, held.Trimmed = v.Version, parent, results[i].trimmed
-				changes[i] = append(changes[i], v.Put(), held.Put())
+				held[i] = v.NewHolding()
+				versions[i], held[i].Parent, held[i].Trimmed = v.Version, parent, results[i].trimmed
+				changes[i] = append(changes[i], v.Put())
 				return nil
 			})
 		}
 		if err := group.Wait(); err != nil {
 			return err
 		}
-		ended, err := endProgress(progress)
+		holdings, err := holdResults(held, shared, progress)
 		if err != nil {
 			return err
 		}
 		verified, refused = epoch.Rev, ours
-		all := append(slices.Concat(append(changes, sharing, ended, turn.ending())...), Release(owner))
+		all := append(slices.Concat(append(changes, holdings, turn.ending())...), Release(owner))
 		for _, user := range slices.Sorted(maps.Keys(charges)) {
 			all = append(all, Charge{User: user}.enter(charges[user]))
 		}

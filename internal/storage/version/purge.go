@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/holding"
 )
 
 // purgedAtOnce bounds a commit that every call behind it waits for.
@@ -55,12 +56,17 @@ func (s *Store) purgeResults(ctx context.Context, drops []catalog.Entry) (rest [
 	purged := map[string]bool{}
 	for _, v := range results {
 		ref := v.Ref()
+		own := []HoldingID{v.Holding}
+		unchanged, ops, err := holding.Apply(holding.Graph{v.Held}, holding.Edit{Release: own, Delete: own})
+		if err != nil {
+			return nil, err
+		}
 		//guard:purge-results-record v.Same
-		//guard:purge-results-holding v.Held.Same
+		//guard:purge-results-holding unchanged
 		//guard:purge-results-unpinned catalog.Empty(pinsOf(ref))
 		//guard:purge-results-unhurt {Key: RefKey(DegradedPrefix, ref)}
-		conds := []catalog.Cond{v.Same, v.Held.Same, catalog.Empty(pinsOf(ref)), {Key: RefKey(DegradedPrefix, ref)}}
-		p.add(conds, append(v.Held.deletion(), catalog.Delete(v.Same.Key), catalog.Delete(RefKey(dropPrefix, ref)))...)
+		conds := slices.Concat(unchanged, []catalog.Cond{v.Same, catalog.Empty(pinsOf(ref)), {Key: RefKey(DegradedPrefix, ref)}})
+		p.add(conds, append(slices.Concat(ops, deleteBelongings(v.Holding)), catalog.Delete(v.Same.Key), catalog.Delete(RefKey(dropPrefix, ref)))...)
 		owners, purged[RefKey(dropPrefix, ref)] = append(owners, v.Holding.Owner), true
 	}
 	owners = slices.Compact(slices.Sorted(slices.Values(owners)))
@@ -100,6 +106,6 @@ func (s *Store) unneededResults(ctx context.Context, drops []catalog.Entry) (res
 	for _, v := range results {
 		v.Held = holdings[v.Holding]
 	}
-	//guard:purge-results-alone !v.Held.standsAlone()
-	return slices.DeleteFunc(results, func(v *Version) bool { return v.Held == nil || !v.Held.standsAlone() }), err
+	//guard:purge-results-alone !standsAlone(v.Held)
+	return slices.DeleteFunc(results, func(v *Version) bool { return v.Held == nil || !standsAlone(v.Held) }), err
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/holding"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
@@ -30,8 +31,9 @@ func (s *Store) ParentOf(ctx context.Context, open *Version) (*Holding, error) {
 // Any rows beyond its base get a holding that no version has, as if that of the parent had been purged.
 func (w *Mover) Rebase(ctx context.Context, open *Version, parent *Holding, with catalog.Op) (err error) {
 	next, ops := w.base, []catalog.Op{with}
+	var created []Holding
 	if next == nil || next.Totals().Pieces < w.Totals().Pieces {
-		next = &Holding{ID: HoldingID{Owner: w.Owner}, Ref: parent.Ref, Refs: 1, OnSegments: parent.OnSegments, Code: w.Code, Appended: true}
+		next = &Holding{ID: HoldingID{Owner: w.Owner}, Ref: parent.Ref, OnSegments: parent.OnSegments, Code: w.Code}
 		if next.Tree, err = w.Flush(); err != nil {
 			return err
 		}
@@ -41,27 +43,24 @@ func (w *Mover) Rebase(ctx context.Context, open *Version, parent *Holding, with
 		if w.KeepsFormer {
 			next.Former = parent.ID
 		}
-		ops = append(append(ops, next.Put()), w.ending(open.Ref())...)
+		created, ops = []Holding{*next}, append(ops, w.ending(open.Ref())...)
 	}
 	page := &manifest.Page{Children: next.Tree}
 	if err := w.BeforeCommit(page); err != nil {
 		return err
 	}
-	var conds []catalog.Cond
-	var shared []catalog.Op
 	if next.ID == parent.ID {
 		return errs.Unavailable.Errorf("%s has no other files to continue", open.Ref())
-	} else if next.Parent != parent.ID { // or the parent's reference only changes hands
-		conds, shared = w.shareBase()
 	}
+	var conds []catalog.Cond
 	if len(w.lost) > 0 { // see NoteRestored
 		conds = append(conds, open.Same)
 	}
 	for range rebaseTries {
 		var change part
-		if change, err = w.store.reparent(ctx, open, parent.ID, next, next != w.base && next.Former == parent.ID || next.Parent == parent.ID); err == nil {
+		if change, err = w.reparent(ctx, open, parent.ID, next, created); err == nil {
 			//guard:rebase-append change.conds
-			err = w.Commit(ctx, page, slices.Concat(conds, change.conds), slices.Concat(ops, shared, change.ops)...)
+			err = w.Commit(ctx, page, slices.Concat(conds, change.conds), slices.Concat(ops, change.ops)...)
 		}
 		if !errors.Is(err, ErrRaced) {
 			break
@@ -71,8 +70,9 @@ func (w *Mover) Rebase(ctx context.Context, open *Version, parent *Holding, with
 }
 
 // reparent writes the pages and the note that an open append needs to continue another holding, as it is now, and returns the transaction that has it do so.
-// handsOn says that the new holding takes over its reference to the old.
-func (s *Store) reparent(ctx context.Context, open *Version, from HoldingID, to *Holding, handsOn bool) (change part, _ error) {
+// created has that holding, if it is new.
+func (w *Mover) reparent(ctx context.Context, open *Version, from HoldingID, to *Holding, created []Holding) (change part, _ error) {
+	s := w.store
 	v, err := s.LoadKept(ctx, open.Ref())
 	if err != nil || !v.Open || v.Held.Parent != from {
 		return change, cmp.Or(err, ErrRaced)
@@ -80,13 +80,13 @@ func (s *Store) reparent(ctx context.Context, open *Version, from HoldingID, to 
 	if err := s.Revive(ctx, v); err != nil {
 		return change, err
 	}
-	parent, err := s.ParentOf(ctx, v)
+	parent, err := s.holdingIfAny(ctx, from)
 	if err != nil {
 		return change, err
 	}
 	covered, _ := v.Unbroken()
 	covered = slices.DeleteFunc(slices.Clone(covered), func(b Batch) bool { return b.Pieces[0].Box.To > to.Totals().To })
-	held, was := v.Held, v.with(covered).Totals()
+	stored, held, was := *v.Held, v.Held, v.with(covered).Totals()
 	if held.Tree, err = s.graft(ctx, v, to); err != nil {
 		return change, err
 	}
@@ -98,18 +98,20 @@ func (s *Store) reparent(ctx context.Context, open *Version, from HoldingID, to 
 		if err != nil {
 			return change, err
 		}
-		change.add(same, append(grown, held.fold(covered)...)...)
+		change.add(same, append(grown, fold(held, covered)...)...)
 		v.Tail = v.Tail[len(covered):]
 	}
 	held.Parent, held.Trimmed = to.ID, true
-	if change.add(append(v.Writing(), v.Same), held.Put()); from == (HoldingID{}) {
+	same, saved, err := holding.Apply(holding.Graph{&stored, parent, w.base}, holding.Edit{Save: append([]Holding{*held}, created...)})
+	if err != nil {
+		return change, err
+	}
+	if change.add(slices.Concat(v.Writing(), same, []catalog.Cond{v.Same}), saved...); from == (HoldingID{}) {
 		v.Ingest.Grafted = true
 		next := v.Record
 		next.OnlyMoved()
 		next.OnlyRebased()
 		change.add(nil, next.Put())
-	} else if !handsOn {
-		change.add([]catalog.Cond{parent.Same}, parent.Release()...)
 	}
 	if v.IsNoted() {
 		var noted []catalog.Op

@@ -7,12 +7,14 @@ import (
 	"errors"
 	"iter"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/holding"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
@@ -120,48 +122,35 @@ func (r *Record) IsUnproven() bool { return r.Seal != nil && !r.Seal.Proven }
 // HasSpare reports whether the version still keeps its holding from before a seal.
 func (r *Record) HasSpare() bool { return r.Spare != HoldingID{} }
 
-// releaseSpare returns the part of a transaction that gives up a version's spare, if it has one. That must also replace or delete the record.
-func (s *Store) releaseSpare(ctx context.Context, r *Record) ([]catalog.Cond, []catalog.Op, error) {
+// unscheduleSpare returns the change that takes a version's spare, if it has one, off the list of those to be freed in time.
+func (r *Record) unscheduleSpare() []catalog.Op {
 	if !r.HasSpare() {
-		return nil, nil, nil
+		return nil
 	}
-	spare, err := s.Holding(ctx, r.Spare)
-	if err != nil {
-		return nil, nil, err
-	}
-	//guard:spare-holding spare.Same
-	return []catalog.Cond{spare.Same}, append(spare.Release(), catalog.Delete(spareKey(r))), nil
+	return []catalog.Op{catalog.Delete(spareKey(r))}
 }
 
-// Replace publishes next in place of a version with the same rows. Stripes keep a spare, and copies do not.
+// Replace publishes next in place of a version with the same rows, whose holding is held. Stripes keep a spare, and copies do not.
 func (w *Mover) Replace(ctx context.Context, old *Version, held *Holding, next *Record, with catalog.Op) error {
-	s := w.store
 	next.OnlyMoved()
 	w.sameRows = true
-	//guard:move-record old.Same
-	//guard:move-holding held.Same
-	conds, ops := []catalog.Cond{old.Same, held.Same}, []catalog.Op{with}
 	if !w.Code.IsCopies() {
 		w.chooseSpare(&old.Record)
 	}
 	if w.KeepsFormer {
-		w.former, held.Refs = held.ID, held.Refs+1
+		w.former = held.ID
 	}
-	if w.spare == held.ID {
-		ops = append(ops, held.Put())
-	} else {
-		ops = append(ops, held.Release()...)
-	}
+	w.replaced, w.edit = holding.Graph{held}, holding.Edit{Save: []Holding{*held}, Release: []HoldingID{held.ID, old.Spare}}
 	if w.spare != old.Spare {
-		same, released, err := s.releaseSpare(ctx, &old.Record)
+		spare, err := w.store.holdingIfAny(ctx, old.Spare)
 		if err != nil {
 			return err
 		}
-		conds, ops = append(conds, same...), append(ops, released...)
-	} else if old.HasSpare() {
-		ops = append(ops, catalog.Delete(spareKey(&old.Record))) // until the next proof
+		w.replaced = append(w.replaced, spare)
 	}
-	return w.Publish(ctx, next, conds, ops...)
+	// A spare that stays is scheduled again at the next proof.
+	//guard:move-record old.Same
+	return w.Publish(ctx, next, []catalog.Cond{old.Same}, append(old.unscheduleSpare(), with)...)
 }
 
 // SpareFor returns the spare that a version will have after the move, if any: the one that it has, or else its present files.
@@ -232,14 +221,19 @@ func (s *Store) FreeSpare(ctx context.Context, v *Version) error {
 
 // FreeSpareUnproven is FreeSpare for a version whose proof fails only for rows that the spare has lost too.
 func (s *Store) FreeSpareUnproven(ctx context.Context, v *Version) error {
-	conds, ops, err := s.releaseSpare(ctx, &v.Record)
+	spare, err := s.holdingIfAny(ctx, v.Spare)
+	if err != nil {
+		return err
+	}
+	same, ops, err := holding.Apply(holding.Graph{spare}, holding.Edit{Release: []HoldingID{v.Spare}})
 	if err != nil {
 		return err
 	}
 	next := v.resealed()
 	next.Spare, next.Seal.SpareUntil = HoldingID{}, time.Time{}
 	//guard:spare-record v.Same
-	return s.Commit(ctx, append(conds, v.Same), append(ops, next.Put())...)
+	//guard:spare-holding same
+	return s.Commit(ctx, append(same, v.Same), append(slices.Concat(ops, v.unscheduleSpare()), next.Put())...)
 }
 
 // keepsForAppends reports whether a version that is to be purged must stay, since appends have its stripes and may yet need its spare.

@@ -9,6 +9,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/holding"
 )
 
 // Tidy is the janitor's round. Idle, it is fourteen short reads.
@@ -21,7 +22,7 @@ func (s *Store) Tidy(ctx context.Context) error {
 		s.EachKey(ctx, trashPrefix, timeKey(trashPrefix, now), s.expireTrash),
 		s.EachKey(ctx, oldPrefix, timeKey(oldPrefix, now), s.expireOldNames),
 		s.purgeDropped(ctx),
-		s.EachKey(ctx, freePrefix, "", s.free),
+		s.EachKey(ctx, holding.FreePrefix, "", s.free),
 		s.EachKey(ctx, namelessPrefix+ForLoad.prefix(), "", s.freeAbandoned),
 		s.EachKey(ctx, namelessPrefix+ForJob.prefix(), "", s.freeAbandoned),
 		s.announce(ctx),
@@ -81,18 +82,21 @@ func (s *Store) purge(ctx context.Context, e catalog.Entry) error {
 	if keeps, err := s.keepsForAppends(ctx, v, held); err != nil || keeps {
 		return err
 	}
-	same, released, err := s.releaseSpare(ctx, &v.Record)
+	spare, err := s.holdingIfAny(ctx, v.Spare)
 	if err != nil {
 		return err
 	}
-	conds, ops = append(conds, same...), append(ops, released...)
+	same, released, err := holding.Apply(holding.Graph{held, spare}, holding.Edit{Release: []HoldingID{v.Holding, v.Spare}})
+	if err != nil {
+		return err
+	}
 	marked, marks, err := s.PassOnDegraded(ctx, ref, func() ([]signal.Ref, error) { return s.Users(ctx, held, catalog.MaxOps/2) })
 	if err != nil {
 		return err
 	}
-	//guard:purge-holding held.Same
+	//guard:purge-holding same
 	//guard:purge-hurt marked
-	return s.Commit(ctx, append(conds, held.Same, marked), slices.Concat(ops, marks, held.Release())...)
+	return s.Commit(ctx, append(slices.Concat(conds, same), marked), slices.Concat(ops, marks, released, v.unscheduleSpare())...)
 }
 
 // noticeOwners is about the most owners in one notice.

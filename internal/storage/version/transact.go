@@ -15,10 +15,11 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/holding"
 )
 
 // ErrRaced says that a transaction lost a race, and is worth planning again.
-var ErrRaced = errs.Conflict.Errorf("the signal kept changing: try again")
+var ErrRaced = holding.ErrRaced
 
 // Commit is a catalog transaction whose failed conditions are ErrRaced. So is a large drop's lock
 // on a name that they depend on, which it sees off before it returns.
