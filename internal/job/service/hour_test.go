@@ -14,6 +14,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -22,7 +23,7 @@ func (c *testCluster) repeatRaw(name string, times int64) {
 	ctx, store := c.t.Context(), c.nodes[0].Store
 	raw, err := store.Peek(ctx, "raw")
 	c.must(err)
-	c.must(store.AsMover(ctx, func(w *version.Mover) error {
+	c.must(store.AsMover(ctx, version.ToWrite(placement.Code{}), func(w *version.Mover) error {
 		v := version.Record{Format: version.Format, Signal: raw.Signal}
 		for piece, err := range raw.Pieces(ctx, 0, 1) {
 			each := piece.Box.Len()

@@ -216,8 +216,7 @@ func (lf *LostAndFound) adopt(ctx context.Context, writer uint64, files []replic
 		return err
 	}
 	if files = slices.DeleteFunc(files, func(p replica.Piece) bool { return kept[p.Copies[0].File.First()] }); len(files) > 0 {
-		err = lf.versions.AsMover(ctx, func(w *version.Mover) error {
-			w.UseReserve(ctx)
+		err = lf.versions.AsMover(ctx, version.ToAdopt(placement.Code{}), func(w *version.Mover) error {
 			linked, unlinked := lf.linkAs(ctx, w.Owner, files)
 			if len(linked) == 0 {
 				return unlinked

@@ -135,7 +135,7 @@ func (a *stripeAdoption) adopt(ctx context.Context, stripes []*replica.Stripe) e
 		return !readable || room.Cramps(st.code()) || a.holderOf(st) != 0 || len(nodesWith(slices.Concat(st.seen...), segment.Unclaimed)) == 0
 	})
 	if len(unheld) > 0 {
-		if err := a.versions.AsMover(ctx, func(w *version.Mover) error { return a.hold(ctx, w, unheld) }); err != nil {
+		if err := a.versions.AsMover(ctx, version.ToAdopt(unheld[0].code()), func(w *version.Mover) error { return a.hold(ctx, w, unheld) }); err != nil {
 			return err
 		}
 		if sighted, err = a.sight(ctx, stripes); err != nil {
@@ -169,8 +169,6 @@ func (a *stripeAdoption) adopt(ctx context.Context, stripes []*replica.Stripe) e
 
 // hold commits some stripes of one code as part of lost+found.
 func (a *stripeAdoption) hold(ctx context.Context, w *version.Mover, stripes []sightedStripe) error {
-	w.Code = stripes[0].code()
-	w.UseReserve(ctx)
 	linked, err := a.linkStripes(ctx, w, stripes)
 	if err != nil {
 		return err
@@ -188,7 +186,7 @@ func (a *stripeAdoption) hold(ctx context.Context, w *version.Mover, stripes []s
 	} else if err := w.PublishFound(ctx, version.AnyWriter); err != nil {
 		return err
 	}
-	if a.holders[w.Owner] = true; a.versions.RoomForStripes().Cramps(w.Code) { // a drain has just begun
+	if a.holders[w.Owner] = true; a.versions.RoomForStripes().Cramps(w.Code()) { // a drain has just begun
 		return a.MarkCrampedFound(ctx)
 	}
 	return nil

@@ -368,7 +368,7 @@ func (in *Ingester) open(ctx context.Context, v, base *version.Version, h versio
 	if v.Samples == v.Ingest.Base {
 		return commitAs(rand.Uint64(), func(conds []catalog.Cond, ops []catalog.Op) error { return s.CommitOpening(ctx, v, conds, ops...) })
 	}
-	return s.AsMover(ctx, func(w *version.Mover) (err error) {
+	return s.AsMover(ctx, version.ToWrite(placement.Code{}), func(w *version.Mover) (err error) {
 		if v.Held.Tree, err = in.bridge(ctx, w, &v.Record, v.Held.Tree); err != nil {
 			return err
 		}

@@ -156,7 +156,7 @@ func (rw *Rewriter) tryCopy(ctx context.Context, caller api.Caller, src *found.S
 	}
 	if err = rw.shareStripes(ctx, src, publish); errors.Is(err, errNoStripes) {
 		v = unpublished
-		err = s.AsMover(ctx, func(w *version.Mover) error {
+		err = s.AsMover(ctx, version.ToWrite(placement.Code{}), func(w *version.Mover) error {
 			if err := rw.copyRows(ctx, w, src, &v); err != nil {
 				return err
 			}
@@ -179,18 +179,17 @@ func (rw *Rewriter) shareStripes(ctx context.Context, src *found.Source, publish
 	if m.code, err = rw.lostFound.CodeAt(ctx, src, src.Samples-1); err != nil || m.code.IsCopies() || rw.versions.RoomForStripes().Cramps(m.code) {
 		return cmp.Or(err, errNoStripes)
 	}
-	return rw.versions.AsMover(ctx, func(w *version.Mover) error {
-		w.UseCode(ctx, m.code)
+	return rw.versions.AsMover(ctx, version.ToWrite(m.code), func(w *version.Mover) error {
 		if err := m.link(ctx, w, src.Page.All(rw.lostFound.OpenAnywhere(ctx, src.Groups))); err != nil || w.Short {
 			return cmp.Or(err, errNoStripes)
 		}
-		w.BeforeCommit = func(all *manifest.Page) error {
+		w.CheckWith(func(all *manifest.Page) error {
 			//guard:copy-stripes-read m.showOwn(ctx, w, all, true) => error(nil)
 			if err := m.showOwn(ctx, w, all, true); !errors.Is(err, version.ErrRaced) {
 				return err
 			}
 			return errNoStripes
-		}
+		}, func() error { return nil })
 		return publish(w)
 	})
 }

@@ -37,7 +37,7 @@ func (m *rowMover) link(ctx context.Context, w *version.Mover, pieces iter.Seq2[
 func (m *rowMover) linkRun(ctx context.Context, w *version.Mover, run []replica.Piece, partial replica.PartialStripes) error {
 	var whole []*replica.Stripe
 	for _, p := range run {
-		if len(p.Companions()) > 0 && !partial.Has(p) && placement.FirstGroup(p).Code() == w.Code {
+		if len(p.Companions()) > 0 && !partial.Has(p) && placement.FirstGroup(p).Code() == w.Code() {
 			whole = append(whole, p.Stripe)
 		}
 	}
@@ -55,7 +55,7 @@ func (m *rowMover) linkRun(ctx context.Context, w *version.Mover, run []replica.
 		}
 	}
 	if len(rest) > 0 {
-		for lap := range slices.Chunk(rest, placement.Lap(len(m.files.Roster().Nodes), int64(len(rest)), w.Code)) {
+		for lap := range slices.Chunk(rest, placement.Lap(len(m.files.Roster().Nodes), int64(len(rest)), w.Code())) {
 			if err := m.encodeLap(ctx, w, lap, m.lostFound.SurveyFound); err != nil {
 				return err
 			}

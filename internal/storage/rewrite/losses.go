@@ -79,7 +79,7 @@ func (m *rowMover) formerFilesOf(ctx context.Context, w *version.Mover, old *ver
 	kept := append(under.Formers, w.SpareFor(&old.Record), base.Spare)
 	// An open append that only takes another base gets no holding that could keep them.
 	files.mayStay = !has.Cramped(m.versions.RoomForStripes()) && (!old.Open || base.Samples < old.Ingest.Base)
-	if files.mayStay && !w.Code.IsCopies() { // only a sealed piece names its older files, for reads of what is left
+	if files.mayStay && !w.Code().IsCopies() { // only a sealed piece names its older files, for reads of what is left
 		kept = append(append(kept, has.Formers...), old.Holding)
 	}
 	for _, id := range kept {

@@ -147,13 +147,13 @@ func (m *rowMover) redistribute(ctx context.Context, last *version.Version, to a
 	if placed.Distribution = to; !has.IsCopies() && placement.Sealable(&placed) { // never by way of two copies
 		m.code = m.versions.RoomForStripes().CodeFor(has)
 	}
-	m.place, m.leavesSpare = place, true
+	m.place, m.redistributes = place, true
 	return m.rewrite(ctx, chain, nil, func(next *version.Record) {
 		next.Distribution, m.sameMirrors = to, to.Mirrors == next.Mirrors
 	})
 }
 
 // rewriting runs a mover that reads the files of old. If it fails because those have been moved meanwhile, it returns ErrRaced.
-func (rw *Rewriter) rewriting(ctx context.Context, old *version.Version, work func(*version.Mover) error) error {
-	return rw.env.RacedOr(ctx, old, rw.versions.AsMover(ctx, work))
+func (rw *Rewriter) rewriting(ctx context.Context, old *version.Version, purpose version.MoverPurpose, work func(*version.Mover) error) error {
+	return rw.env.RacedOr(ctx, old, rw.versions.AsMover(ctx, purpose, work))
 }

@@ -42,8 +42,8 @@ type rowMover struct {
 	*chainMove
 	place       layout
 	sameMirrors bool
-	// leavesSpare is for the records' SpareIsLeft.
-	leavesSpare bool
+	// redistributes says that the versions get a new distribution.
+	redistributes bool
 	// code is that of the stripes to move into, if any. Any base must have the same.
 	code placement.Code
 	// found, if it is set, is where the rows are read, in place of the version's own files.
@@ -87,25 +87,30 @@ func (m *rowMover) rewrite(ctx context.Context, chain []*version.Version, base *
 
 // replace commits next in place of old. It shares the files of base, unless that is nil, and has new ones for the other rows.
 func (m *rowMover) replace(ctx context.Context, old *version.Version, next, base *version.Record) error {
-	return m.rewriting(ctx, old, func(w *version.Mover) error { return m.publish(ctx, w, old, next, base) })
+	purpose := version.ToRewrite
+	if m.found != nil {
+		purpose = version.ToTakeUp
+	} else if m.redistributes {
+		purpose = version.ToRedistribute
+	}
+	return m.rewriting(ctx, old, purpose(&next.Signal, m.code), func(w *version.Mover) error { return m.publish(ctx, w, old, next, base) })
 }
 
 // publish writes the new files of replace, and commits them.
 //
 // Invariant: no row loses parity, unless it is placed by hand or the nodes in use are too few for its code.
 func (m *rowMover) publish(ctx context.Context, w *version.Mover, old *version.Version, next, base *version.Record) (err error) {
-	w.ByHand, w.TakesUp = placement.ByHand(&next.Signal), m.found != nil
-	w.LeavesSpare = m.leavesSpare || w.TakesUp
 	from := cmp.Or(base, &version.Record{}).Samples
 	if has, err := m.versions.CodeAfter(ctx, &old.Record, from); err != nil {
 		return err
-	} else if m.code.M < has.M && !w.ByHand && m.found == nil && !m.versions.RoomForStripes().Cramps(has) {
+	} else if m.code.M < has.M && !placement.ByHand(&next.Signal) && m.found == nil && !m.versions.RoomForStripes().Cramps(has) {
 		return errs.Unavailable.Errorf("%s keeps its stripes of %s, since %s would be less safe: try again", old.Ref(), has, m.code)
 	}
-	if w.SpareHasGone, err = m.spareHasGone(ctx, old); err != nil {
+	if gone, err := m.spareHasGone(ctx, old); err != nil {
 		return err
+	} else if gone {
+		w.ForgetSpare(&old.Record)
 	}
-	w.UseCode(ctx, m.code)
 	m.written[w.Owner] = true
 	if m.former, err = m.formerFilesOf(ctx, w, old, base); err != nil {
 		return err
@@ -115,8 +120,8 @@ func (m *rowMover) publish(ctx context.Context, w *version.Mover, old *version.V
 		return err
 	}
 	//guard:loss-second-look m.former.stillLack(ctx) => nil
-	w.InNewEpoch = func() error { return cmp.Or(showBase(), m.former.stillLack(ctx)) }
-	w.BeforeCommit = func(all *manifest.Page) error { return cmp.Or(m.showOwn(ctx, w, all, old.Open), w.InNewEpoch()) }
+	showOthers := func() error { return cmp.Or(showBase(), m.former.stillLack(ctx)) }
+	w.CheckWith(func(all *manifest.Page) error { return m.showOwn(ctx, w, all, old.Open) }, showOthers)
 	if old.Open {
 		parent, err := m.versions.ParentOf(ctx, old)
 		if err != nil {
@@ -129,8 +134,7 @@ func (m *rowMover) publish(ctx context.Context, w *version.Mover, old *version.V
 		if err := m.move(ctx, w, old, from, moving); err != nil {
 			return err
 		}
-		w.KeepsFormer = m.former.mustStay()
-		return w.Rebase(ctx, old, parent, m.eventOf(ctx, w, next))
+		return w.Rebase(ctx, old, parent, m.former.mustStay(), m.eventOf(ctx, w, next))
 	}
 	if err := m.move(ctx, w, old, from, old.Root.Totals); err != nil {
 		return err
@@ -139,11 +143,7 @@ func (m *rowMover) publish(ctx context.Context, w *version.Mover, old *version.V
 	if err != nil {
 		return err
 	}
-	if m.keepsOldNames {
-		w.OldNames, held.OldNames = held.OldNames, ""
-	}
-	w.KeepsFormer = m.former.mustStay()
-	return w.Replace(ctx, old, held, next, m.eventOf(ctx, w, next))
+	return w.Replace(ctx, old, held, next, version.Keep{Former: m.former.mustStay(), OldNames: m.keepsOldNames}, m.eventOf(ctx, w, next))
 }
 
 func (m *rowMover) eventOf(ctx context.Context, w *version.Mover, next *version.Record) catalog.Op {

@@ -44,8 +44,7 @@ func (rw *Rewriter) AcceptLoss(ctx context.Context, caller api.Caller, text stri
 		if err := rw.takeUpBeforeLoss(ctx, old); err != nil {
 			return err
 		}
-		return rw.rewriting(ctx, old, func(w *version.Mover) (err error) {
-			w.ByHand = placement.ByHand(&old.Signal)
+		return rw.rewriting(ctx, old, version.ToRewrite(&old.Signal, placement.Code{}), func(w *version.Mover) (err error) {
 			// This node may have the page in memory, and can then write it again.
 			if lostPage, err = s.LostPage(ctx, old.All(), w.Groups); err != nil {
 				return err

@@ -30,7 +30,7 @@ const (
 // A long seal meets repairs and rebalances, and a group that has moved takes no new stripe.
 // So if any has moved, it goes through its own list again, and writes afresh only the stripes that could not be committed.
 func (m *rowMover) encode(ctx context.Context, w *version.Mover, pieces iter.Seq2[replica.Piece, error], all manifest.Totals, look upkeep.Surveyor) error {
-	roster, parity := m.files.Roster(), (all.Bytes-w.Totals().Bytes)/int64(w.Code.K)*int64(w.Code.M)
+	roster, parity := m.files.Roster(), (all.Bytes-w.Totals().Bytes)/int64(w.Code().K)*int64(w.Code().M)
 	if free, known := roster.Unpromised(); known && parity > free/2 { // a try that ran out would have filled the disks under users' work
 		return errs.Overloaded.Errorf("the stripes need %d MiB before the old files can go, and may take only half of the %d that are free: drop signals, or add disks", parity>>20, free>>20)
 	}
@@ -40,7 +40,7 @@ func (m *rowMover) encode(ctx context.Context, w *version.Mover, pieces iter.Seq
 			return err
 		}
 	}
-	size, placesRev := placement.Lap(len(roster.Nodes), count, w.Code), w.Groups.Rev
+	size, placesRev := placement.Lap(len(roster.Nodes), count, w.Code()), w.Groups.Rev
 	for pass := 1; ; pass++ {
 		for lap, err := range manifest.Laps(pieces, size) {
 			if err == nil {
@@ -122,13 +122,13 @@ func (m *rowMover) encodeRest(ctx context.Context, w *version.Mover, lap []repli
 	if len(at) == 0 {
 		return nil
 	}
-	stripes, err := m.deal(w.Code, stays)
+	stripes, err := m.deal(w.Code(), stays)
 	if err != nil {
 		return err
 	}
 	orders := make([]replica.Sealing, len(stripes))
 	for i, stripe := range stripes {
-		orders[i] = replica.Sealing{Pieces: make([]replica.Piece, w.Code.K), Homes: stripe.Homes.Sites(), Owner: w.Owner, Class: m.class}
+		orders[i] = replica.Sealing{Pieces: make([]replica.Piece, w.Code().K), Homes: stripe.Homes.Sites(), Owner: w.Owner, Class: m.class}
 		for role, piece := range stripe.Rows {
 			orders[i].Pieces[role] = located[at[piece]]
 		}
@@ -151,7 +151,7 @@ func (m *rowMover) encodeRest(ctx context.Context, w *version.Mover, lap []repli
 
 // unwritten returns a lost piece as w is to list it among stripes. The piece names its old files, which a read tries in case they have come back.
 func (m *rowMover) unwritten(w *version.Mover, groups *placement.Groups, p replica.Piece) (replica.Piece, error) {
-	stripes, err := m.deal(w.Code, []placement.Slots{placement.SitesOf(p.Copies[:1])})
+	stripes, err := m.deal(w.Code(), []placement.Slots{placement.SitesOf(p.Copies[:1])})
 	if err != nil {
 		return p, err
 	}
@@ -186,11 +186,11 @@ func (m *rowMover) spreadPages(ctx context.Context, w *version.Mover, all *manif
 		if err != nil {
 			return err
 		}
-		//guard:seal-pages-shown page.Margin(found) >= w.Code.M => len(found) >= len(page.Copies)
-		if page.Margin(found) >= w.Code.M {
+		//guard:seal-pages-shown page.Margin(found) >= w.Code().M => len(found) >= len(page.Copies)
+		if page.Margin(found) >= w.Code().M {
 			pages = pages[1:]
 		} else if failures++; failures == lapTries || !sleep.For(ctx, m.versions.Pace) {
-			return errs.Unavailable.Errorf("the list of the new stripes could not be given its %d copies, so the rows stay where they were: try again", w.Code.M+1)
+			return errs.Unavailable.Errorf("the list of the new stripes could not be given its %d copies, so the rows stay where they were: try again", w.Code().M+1)
 		}
 	}
 	return nil

@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/holding"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/safety"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
@@ -23,7 +24,7 @@ const hourBytes = 5.76e12
 // storeHour commits a recording whose pages are real and whose pieces are only listed. If open, its last 500 batches are in the catalog.
 func (c *cluster) storeHour(name string, bytes, batchBytes int64, open bool) {
 	s, samples := c.stores[0], batchBytes/4
-	c.must(s.AsMover(c.ctx, func(w *version.Mover) error {
+	c.must(s.AsMover(c.ctx, version.ToWrite(placement.Code{}), func(w *version.Mover) error {
 		v := version.Record{Format: version.Format, Holding: version.HoldingID{Owner: w.Owner}, Ingest: &version.Ingest{BatchSamples: samples, Writer: w.Owner}}
 		v.Signal = api.Signal{Name: name, Version: 1, Owner: ann.Name, Open: open, Meta: signal.Meta{Kind: signal.Voltage, Coding: signal.ComplexInt8, NChan: 1, NPol: 2, Rate: 4e8}}
 		ops, n := []catalog.Op{catalog.PutJSON("table/name/"+name, version.Head{Owner: ann.Name, Latest: 1, Last: 1, Open: open})}, bytes/batchBytes

@@ -101,7 +101,7 @@ func (u *Upgrader) convert(ctx context.Context, ref signal.Ref, fields unconvert
 		return err
 	}
 	o.patient = patient
-	return s.AsMover(ctx, func(w *version.Mover) error { return u.convertAs(ctx, w, o) })
+	return s.AsMover(ctx, version.ToUpgrade(&o.Signal), func(w *version.Mover) error { return u.convertAs(ctx, w, o) })
 }
 
 // loadUnconverted returns nil if a version has been converted or purged. A load may have taken a purged one's number.
@@ -114,8 +114,6 @@ func (u *Upgrader) loadUnconverted(ctx context.Context, ref signal.Ref) (*versio
 }
 
 func (u *Upgrader) convertAs(ctx context.Context, w *version.Mover, o *old) error {
-	w.UseReserve(ctx) // until it is converted, nothing can be read or dumped to make room
-	w.ByHand = placement.ByHand(&o.Signal)
 	// The unbroken batches of an open ingest go in its tree, and the rest in its tail.
 	inTree, folded, end := slices.Clip(o.listed), 0, o.Samples
 	for ; folded < len(o.batches) && o.batches[folded].Pieces[0].Box.From == end; folded++ {
@@ -159,7 +157,7 @@ func (u *Upgrader) convertAs(ctx context.Context, w *version.Mover, o *old) erro
 			if b.Pieces, err = u.adopt(ctx, w, o, b.Pieces); err != nil {
 				return err
 			}
-			u.versions.Enter(w.Groups, b.Pieces, w.ByHand)
+			w.Enter(b.Pieces)
 			v.Tail = append(v.Tail, b)
 		}
 		if err := u.saveTail(ctx, w, o, v.Tail); err != nil {

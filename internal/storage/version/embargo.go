@@ -120,18 +120,12 @@ func (w *Mover) PublishCopy(ctx context.Context, v *Record, h Head, conds []cata
 	if err != nil {
 		return err
 	}
-	if !w.Code.IsCopies() {
-		w.seal = &api.Seal{Data: w.Code.K, Parity: w.Code.M}
-	}
-	page, same, rest, err := w.finish(ctx, v)
-	if err == nil && w.BeforeCommit != nil {
-		err = w.BeforeCommit(page)
-	}
-	if err != nil {
-		return err
-	}
 	//guard:copy-head h.Same
-	return w.Commit(ctx, page, slices.Concat(conds, same, []catalog.Cond{h.Same}), slices.Concat(ops(), rest, []catalog.Op{h.Put().IfRoom(), v.Put()})...)
+	p := publication{conds: append(slices.Clip(conds), h.Same), ops: func() []catalog.Op { return append(ops(), h.Put().IfRoom()) }}
+	if !w.code.IsCopies() {
+		p.seal = &api.Seal{Data: w.code.K, Parity: w.code.M}
+	}
+	return w.publish(ctx, v, p)
 }
 
 // bindBy gives a record its embargoes as an edit leaves them, and returns the edit's transaction.

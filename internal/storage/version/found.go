@@ -26,7 +26,7 @@ func (w *Mover) AddWhereTheyLie(files []replica.Piece) error {
 
 // PublishFound commits the files that have been added, all of which one owner wrote, as part of lost+found. It ends the mover.
 func (w *Mover) PublishFound(ctx context.Context, writer uint64) (err error) {
-	held := Holding{ID: HoldingID{Owner: w.Owner}, Ref: FoundHolding{w.Owner, writer}.Ref(), Code: w.Code}
+	held := Holding{ID: HoldingID{Owner: w.Owner}, Ref: FoundHolding{w.Owner, writer}.Ref(), Code: w.code}
 	if held.Tree, err = w.Flush(); err != nil {
 		return err
 	}

@@ -14,10 +14,11 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
 
-// Package holding defines these, and counts the references. This package reads and commits them.
 type (
-	Holding   = holding.Holding //nolint:revive // see above
-	HoldingID = holding.ID      //nolint:revive // see above
+	// Holding keeps a set of files. Package holding counts the references to it, and this package reads and commits it.
+	Holding = holding.Holding
+	// HoldingID names one.
+	HoldingID = holding.ID
 )
 
 // NewHolding returns the holding of a version that is about to be committed. Store it with holding.Create or holding.Apply.

@@ -13,7 +13,6 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/access"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
 
 // A join is a recording whose manifest lists no piece. Its record names other versions, its members, and readers open those.
@@ -128,8 +127,7 @@ func (s *Store) PublishJoin(ctx context.Context, caller api.Caller, h Head, late
 	}
 	detail := fmt.Sprintf("owner %s, %g MHz at %g MHz from %s", v.Owner, v.BWMHz, v.FreqMHz, v.Start)
 	ops = slices.Concat(ops, []catalog.Op{h.Put().IfRoom(), event.OfSignal(ctx, action, v.Ref(), detail)}, catalog.Outcome(ctx, v.Ref()))
-	return s.AsMover(ctx, func(w *Mover) error {
-		w.UseCode(ctx, s.RoomForStripes().Best()) // so that its page survives what its members' stripes do
+	return s.AsMover(ctx, s.toJoin(), func(w *Mover) error {
 		//guard:join-head h.Same
 		return w.Publish(ctx, v, []catalog.Cond{h.Same}, ops...)
 	})
@@ -156,11 +154,10 @@ func (s *Store) RenewPage(ctx context.Context, join *Version) error {
 	if err != nil {
 		return err
 	}
-	return s.AsMover(ctx, func(w *Mover) error {
-		w.Builder = s.newBuilder(ctx, segment.Interactive, w.Owner, w.Groups, s.RoomForStripes().Best().FurtherHomes())
+	return s.AsMover(ctx, s.toJoin(), func(w *Mover) error {
 		next := join.Record
 		next.OnlyRebased()
-		return w.Replace(ctx, join, held, &next, event.OfSignal(ctx, "move", join.Ref(), "its lost manifest was written again"))
+		return w.Replace(ctx, join, held, &next, Keep{}, event.OfSignal(ctx, "move", join.Ref(), "its lost manifest was written again"))
 	})
 }
 

@@ -25,8 +25,8 @@ func (w *Mover) Lost(p replica.Piece, homes []replica.Site) replica.Piece {
 	w.lost[name] = true
 	p.Stripe, p.Role, p.Further, p.Spare = nil, 0, nil, nil
 	p.Copies = []replica.Copy{{Site: homes[0], File: name}, {Site: homes[1], File: name}}
-	if !w.Code.IsCopies() {
-		p.Copies, p.Stripe = p.Copies[:1], replica.UnwrittenStripe(w.Code.K, homes, name, p.Size)
+	if !w.code.IsCopies() {
+		p.Copies, p.Stripe = p.Copies[:1], replica.UnwrittenStripe(w.code.K, homes, name, p.Size)
 	}
 	return p
 }

@@ -20,54 +20,34 @@ import (
 // Chunk is how many pieces a pass over a version has in hand at once.
 const Chunk = 1024
 
-// Mover is an owner that lasts for one change, or until its node dies. It gives a version a new holding,
-// with files of its own: hard links to the copies that stay where they are, and new copies for the rest.
+// Mover writes the files of one new holding, and commits it. It owns those files until then, or until its node dies.
+// They are hard links to the copies that stay where they are, and new files for the rest.
 type Mover struct {
 	*manifest.Builder
+	MoverPurpose
 	Owner uint64
 	// Groups is those that the mover's files enter.
 	Groups *placement.Groups
 	// Copied counts the bytes of the new copies.
 	Copied int64
-	// ByHand says that the pieces which are added are to have further copies.
-	ByHand bool
-	// OldNames is for the holding that Publish makes.
-	OldNames string
-	// Code is that of the stripes that it lists, if it lists nothing else. UseCode sets it.
-	Code placement.Code
-	// LeavesSpare is for the record's SpareIsLeft.
-	LeavesSpare bool
-	// SpareHasGone says that the spare which the record names was freed in a history that a restore has lost.
-	SpareHasGone bool
-	// TakesUp says that the files which it replaces are lost, at least in part. What is left of them is a spare only until the proof.
-	TakesUp bool
-	// KeepsFormer says that its holding is to keep the one that it replaces, as its Former.
-	KeepsFormer bool
-	// Short says that some of its stripes were taken up without all their files. They are committed as degraded.
+	// Short records that it has linked a stripe without all its files. The holding is then committed as degraded.
 	Short bool
-	// BeforeCommit, if it is set, is given the whole manifest that Publish has written. Its error stops the commit.
-	BeforeCommit func(*manifest.Page) error
-	// InNewEpoch, if it is set, looks again at any files of others that the commit depends on. Its error stops that too.
-	InNewEpoch func() error
 
-	store *Store
-	// These are set by Replace, for the record that Publish saves.
-	sameRows bool
-	seal     *api.Seal
-	spare    HoldingID
-	former   HoldingID
-	replaced holding.Graph
-	edit     holding.Edit
+	store      *Store
+	registered int64 // the revision of its live key
 	// handedOn is set once a commit has deleted its live key, or given that to an ingest.
-	handedOn   bool
-	registered int64                 // the revision of its live key
-	base       *Holding              // see Extend
-	lost       map[segment.Name]bool // see Lost
+	handedOn    bool
+	base        *Holding                   // see Extend
+	spare       HoldingID                  // see SpareFor
+	lost        map[segment.Name]bool      // see Lost
+	checkOwn    func(*manifest.Page) error // see CheckWith
+	checkOthers func() error
 }
 
 // AsMover registers a mover for as long as work runs. Work that lacks room gets that of the caches, for its next try.
-func (s *Store) AsMover(ctx context.Context, work func(*Mover) error) (err error) {
-	w := &Mover{store: s, Owner: rand.Uint64()}
+func (s *Store) AsMover(ctx context.Context, purpose MoverPurpose, work func(*Mover) error) (err error) {
+	w := &Mover{MoverPurpose: purpose, store: s, Owner: rand.Uint64()}
+	w.CheckWith(func(*manifest.Page) error { return nil }, func() error { return nil })
 	live := LiveKey(w.Owner)
 	defer func() {
 		if !w.handedOn { // even if the registration's outcome is unknown
@@ -80,16 +60,28 @@ func (s *Store) AsMover(ctx context.Context, work func(*Mover) error) (err error
 	if w.Groups, err = s.Groups(ctx); err != nil {
 		return err
 	}
-	w.Builder = s.NewBuilder(ctx, w.Owner, w.Groups)
+	class := segment.Interactive
+	if w.usesReserve {
+		class = segment.Essential
+	}
+	w.Builder = s.newBuilder(ctx, class, w.Owner, w.Groups, w.pageCode.FurtherHomes())
 	return s.Uncache(ctx, work(w))
 }
+
+// CheckWith sets two checks that run just before a version is published or rebased, and whose errors stop that. own is given the whole new manifest.
+// others looks at any files of other owners that the commit depends on, and runs again after each change of epoch.
+func (w *Mover) CheckWith(own func(*manifest.Page) error, others func() error) {
+	w.checkOwn, w.checkOthers = own, others
+}
+
+func (w *Mover) check(all *manifest.Page) error { return cmp.Or(w.checkOwn(all), w.checkOthers()) }
 
 // Extend begins the mover's list with all the pieces of a closed version, whose files it then shares as an append does.
 func (w *Mover) Extend(ctx context.Context, base HoldingID) (err error) {
 	if w.base, err = w.store.Holding(ctx, base); err != nil {
 		return err
 	}
-	if err := w.base.MayBeContinued(w.Code); err != nil {
+	if err := w.base.MayBeContinued(w.code); err != nil {
 		return err
 	}
 	return w.Continue(w.base.Tree)
@@ -145,9 +137,12 @@ func (w *Mover) Add(pieces ...replica.Piece) error {
 	if slices.ContainsFunc(pieces, func(p replica.Piece) bool { return p.Stripe != nil }) {
 		return errs.Corrupt.Errorf("a piece with new copies still names a stripe, whose files the mover would not keep")
 	}
-	w.store.Enter(w.Groups, pieces, w.ByHand)
+	w.Enter(pieces)
 	return w.Builder.Add(pieces...)
 }
+
+// Enter puts pieces in their groups, as Add does, but does not list them.
+func (w *Mover) Enter(pieces []replica.Piece) { w.store.Enter(w.Groups, pieces, w.byHand) }
 
 // AddStripes lists the pieces of some stripes that the mover has just written or linked. It is the only way for a stripe to be committed.
 func (w *Mover) AddStripes(pieces []replica.Piece) error {
@@ -217,11 +212,8 @@ func (w *Mover) verify(ctx context.Context, page *manifest.Page, groups *placeme
 			}
 		}
 	}
-	if w.InNewEpoch == nil {
-		return nil
-	}
-	//guard:mover-looks-again w.InNewEpoch() => nil
-	return w.InNewEpoch()
+	//guard:mover-looks-again w.checkOthers() => nil
+	return w.checkOthers()
 }
 
 // fit reports whether a piece of the mover's may be committed, given the condition of its copies.
@@ -235,47 +227,61 @@ func (w *Mover) fit(p replica.Piece, found []replica.Condition) bool {
 
 // Publish commits v as a closed version of the pieces that have been added, and ends the mover.
 func (w *Mover) Publish(ctx context.Context, v *Record, conds []catalog.Cond, ops ...catalog.Op) error {
-	page, same, rest, err := w.finish(ctx, v)
-	if err == nil && w.BeforeCommit != nil {
-		err = w.BeforeCommit(page)
+	return w.publish(ctx, v, publication{conds: conds, ops: func() []catalog.Op { return ops }})
+}
+
+// publication is what goes with a mover's new record.
+type publication struct {
+	conds []catalog.Cond
+	// ops is called once the record is finished.
+	ops func() []catalog.Op
+	// seal describes the new stripes, if there are any.
+	seal *api.Seal
+	// replaced has the holdings that the version had, if it is not new. edit gives them up, but for what is kept.
+	replaced holding.Graph
+	edit     holding.Edit
+	former   HoldingID
+	oldNames string
+}
+
+// publish writes v's top page, and commits the record with its new holding.
+func (w *Mover) publish(ctx context.Context, v *Record, p publication) error {
+	v.Holding = HoldingID{Owner: w.Owner}
+	counted, isNew := v.Bytes, p.replaced == nil
+	if err := v.Finish(w.Builder, w.store.Clock.Now()); err != nil {
+		return err
 	}
+	v.Seal, v.Spare, v.SpareIsLeft = p.seal, w.spare, p.seal != nil && w.leavesSpare
+	usage, ops, err := w.store.Grow(ctx, v, v.Bytes)
 	if err != nil {
 		return err
 	}
-	//guard:mover-extent-and-base same
-	return w.Commit(ctx, page, slices.Concat(conds, same), append(slices.Concat(ops, rest), v.Put())...)
-}
-
-// finish writes v's top page, and returns a page that lists it, and all of Publish's transaction but the record.
-func (w *Mover) finish(ctx context.Context, v *Record) (*manifest.Page, []catalog.Cond, []catalog.Op, error) {
-	v.Holding = HoldingID{Owner: w.Owner}
-	counted := v.Bytes
-	if err := v.Finish(w.Builder, w.store.Clock.Now()); err != nil {
-		return nil, nil, nil, err
+	if !isNew && v.Bytes == counted && len(ops) == 0 {
+		usage = nil // it leaves the usage alone, so it need not lose a race to each append that closes
 	}
-	v.Seal, v.Spare, v.SpareIsLeft = w.seal, w.spare, w.seal != nil && w.LeavesSpare
-	conds, ops, err := w.store.Grow(ctx, v, v.Bytes)
-	if err != nil {
-		return nil, nil, nil, err
-	}
-	if w.sameRows && v.Bytes == counted && len(ops) == 0 {
-		conds = nil // it leaves the usage alone, so it need not lose a race to each append that closes
-	}
-	if v.IsJoin() && !w.sameRows {
-		if conds, ops, err = w.store.enlist(ctx, v); err != nil {
-			return nil, nil, nil, err
+	if isNew && v.IsJoin() {
+		if usage, ops, err = w.store.enlist(ctx, v); err != nil {
+			return err
 		}
 	}
 	ops = append(ops, w.store.AskSeal(v)...)
 	held := v.NewHolding()
-	held.OldNames, held.Former = w.OldNames, w.former
+	held.OldNames, held.Former = p.oldNames, p.former
 	if w.base != nil {
 		held.Parent = w.base.ID
 	}
-	w.edit.Save, w.edit.Refer = append(w.edit.Save, held), []HoldingID{held.ID, v.Spare}
-	same, saved, err := holding.Apply(append(w.replaced, w.base), w.edit)
+	p.edit.Save, p.edit.Refer = append(p.edit.Save, held), []HoldingID{held.ID, v.Spare}
+	same, saved, err := holding.Apply(append(p.replaced, w.base), p.edit)
+	if err != nil {
+		return err
+	}
+	ops, page := slices.Concat(ops, saved, w.ending(v.Ref())), &manifest.Page{Children: held.Tree}
+	if err := w.check(page); err != nil {
+		return err
+	}
+	//guard:mover-extent usage
 	//guard:mover-holdings same
-	return &manifest.Page{Children: held.Tree}, append(conds, same...), slices.Concat(ops, saved, w.ending(v.Ref())), err
+	return w.Commit(ctx, page, slices.Concat(p.conds, usage, same), append(slices.Concat(p.ops(), ops), v.Put())...)
 }
 
 // ending returns the changes that end a mover whose files are committed for a reference.

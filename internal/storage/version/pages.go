@@ -85,11 +85,6 @@ func (s *Store) NewBuilder(ctx context.Context, owner uint64, groups *placement.
 	return s.newBuilder(ctx, segment.Interactive, owner, groups, placement.FurtherHomes)
 }
 
-// UseReserve lets a mover that has added nothing yet write its pages on full disks.
-func (w *Mover) UseReserve(ctx context.Context) {
-	w.Builder = w.store.newBuilder(ctx, segment.Essential, w.Owner, w.Groups, w.Code.FurtherHomes())
-}
-
 func (s *Store) newBuilder(ctx context.Context, class segment.Class, owner uint64, groups *placement.Groups, further int) *manifest.Builder {
 	return &manifest.Builder{Leaf: s.Leaf, Open: s.Opener(ctx, segment.Interactive, groups), Write: func(data []byte, top bool) (replica.Piece, error) {
 		name := replica.NewName(owner)

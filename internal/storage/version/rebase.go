@@ -28,25 +28,25 @@ func (s *Store) ParentOf(ctx context.Context, open *Version) (*Holding, error) {
 }
 
 // Rebase has an open append continue the mover's list, in place of its parent and of any of its own pages and batches with the same rows. That may end the mover.
-// Any rows beyond its base get a holding that no version has, as if that of the parent had been purged.
-func (w *Mover) Rebase(ctx context.Context, open *Version, parent *Holding, with catalog.Op) (err error) {
+// Any rows beyond its base get a holding that no version has, as if that of the parent had been purged. keepFormer is as in Keep.
+func (w *Mover) Rebase(ctx context.Context, open *Version, parent *Holding, keepFormer bool, with catalog.Op) (err error) {
 	next, ops := w.base, []catalog.Op{with}
 	var created []Holding
 	if next == nil || next.Totals().Pieces < w.Totals().Pieces {
-		next = &Holding{ID: HoldingID{Owner: w.Owner}, Ref: parent.Ref, OnSegments: parent.OnSegments, Code: w.Code}
+		next = &Holding{ID: HoldingID{Owner: w.Owner}, Ref: parent.Ref, OnSegments: parent.OnSegments, Code: w.code}
 		if next.Tree, err = w.Flush(); err != nil {
 			return err
 		}
 		if w.base != nil {
 			next.Parent = w.base.ID
 		}
-		if w.KeepsFormer {
+		if keepFormer {
 			next.Former = parent.ID
 		}
 		created, ops = []Holding{*next}, append(ops, w.ending(open.Ref())...)
 	}
 	page := &manifest.Page{Children: next.Tree}
-	if err := w.BeforeCommit(page); err != nil {
+	if err := w.check(page); err != nil {
 		return err
 	}
 	if next.ID == parent.ID {

@@ -130,53 +130,71 @@ func (r *Record) unscheduleSpare() []catalog.Op {
 	return []catalog.Op{catalog.Delete(spareKey(r))}
 }
 
+// Keep says what a replacement keeps of the old holding, besides any spare.
+type Keep struct {
+	// Former keeps the old files, since the new holding lists some rows as lost, and they may yet supply those.
+	Former bool
+	// OldNames passes on the files' names of format 1, so that a backup in that format still serves.
+	OldNames bool
+}
+
 // Replace publishes next in place of a version with the same rows, whose holding is held. Stripes keep a spare, and copies do not.
-func (w *Mover) Replace(ctx context.Context, old *Version, held *Holding, next *Record, with catalog.Op) error {
+func (w *Mover) Replace(ctx context.Context, old *Version, held *Holding, next *Record, keep Keep, with catalog.Op) error {
 	next.OnlyMoved()
-	w.sameRows = true
-	if !w.Code.IsCopies() {
-		w.chooseSpare(&old.Record)
+	//guard:move-record old.Same
+	p := publication{conds: []catalog.Cond{old.Same}, replaced: holding.Graph{held}, edit: holding.Edit{Save: []Holding{*held}, Release: []HoldingID{held.ID, old.Spare}}}
+	p.ops = func() []catalog.Op { return append(old.unscheduleSpare(), with) } // the next proof schedules any spare again
+	if keep.Former {
+		p.former = held.ID
 	}
-	if w.KeepsFormer {
-		w.former = held.ID
+	if keep.OldNames {
+		p.oldNames, p.edit.Save[0].OldNames = held.OldNames, ""
 	}
-	w.replaced, w.edit = holding.Graph{held}, holding.Edit{Save: []Holding{*held}, Release: []HoldingID{held.ID, old.Spare}}
+	if !w.code.IsCopies() {
+		p.seal = w.chooseSpare(&old.Record)
+	}
 	if w.spare != old.Spare {
 		spare, err := w.store.holdingIfAny(ctx, old.Spare)
 		if err != nil {
 			return err
 		}
-		w.replaced = append(w.replaced, spare)
+		p.replaced = append(p.replaced, spare)
 	}
-	// A spare that stays is scheduled again at the next proof.
-	//guard:move-record old.Same
-	return w.Publish(ctx, next, []catalog.Cond{old.Same}, append(old.unscheduleSpare(), with)...)
+	return w.publish(ctx, next, p)
+}
+
+// ForgetSpare is for a version whose spare was freed in a history that a restore has lost. Its present files then become the spare. Call it before SpareFor.
+func (w *Mover) ForgetSpare(old *Record) {
+	if !w.code.IsCopies() && !old.Open {
+		w.spare = old.Holding
+	}
 }
 
 // SpareFor returns the spare that a version will have after the move, if any: the one that it has, or else its present files.
 // The first answer stands.
 func (w *Mover) SpareFor(old *Record) HoldingID {
-	if w.Code.IsCopies() || old.Open || w.spare != (HoldingID{}) {
+	if w.code.IsCopies() || old.Open || w.spare != (HoldingID{}) {
 		return w.spare
 	}
 	w.spare = old.Holding
 	//guard:reseal-keeps-spare old.IsUnproven()
 	//guard:reseal-keeps-promise old.Seal.SpareUntil.After(w.store.Clock.Now())
-	if old.HasSpare() && !w.SpareHasGone && (old.IsUnproven() || old.Seal.SpareUntil.After(w.store.Clock.Now())) {
+	if old.HasSpare() && (old.IsUnproven() || old.Seal.SpareUntil.After(w.store.Clock.Now())) {
 		w.spare = old.Spare
 	}
 	return w.spare
 }
 
-// chooseSpare settles the spare of the stripes that replace a version's files, and how long that stays.
-func (w *Mover) chooseSpare(old *Record) {
+// chooseSpare settles the spare of the stripes that replace a version's files. It returns their description, which says how long that stays.
+func (w *Mover) chooseSpare(old *Record) *api.Seal {
 	now := w.store.Clock.Now()
-	w.seal = &api.Seal{Data: w.Code.K, Parity: w.Code.M, SpareUntil: now.Add(spareTime)}
+	seal := &api.Seal{Data: w.code.K, Parity: w.code.M, SpareUntil: now.Add(spareTime)}
 	if w.SpareFor(old) == old.Spare {
-		w.seal.SpareUntil, w.LeavesSpare = old.Seal.SpareUntil, w.LeavesSpare || old.SpareIsLeft
-	} else if old.Seal != nil || w.TakesUp { // older stripes, or the remains of copies, speed no job
-		w.seal.SpareUntil = now
+		seal.SpareUntil, w.leavesSpare = old.Seal.SpareUntil, w.leavesSpare || old.SpareIsLeft
+	} else if old.Seal != nil || w.replacesLost { // older stripes, or the remains of copies, speed no job
+		seal.SpareUntil = now
 	}
+	return seal
 }
 
 // Prove runs a proof of all the stripes of a sealed version, and records its success.
@@ -287,16 +305,6 @@ func (s *Store) AwaitSealing(ctx context.Context, name string) (release func(), 
 	}
 }
 
-// UseCode has a mover that has added nothing yet list stripes.
-func (w *Mover) UseCode(ctx context.Context, code placement.Code) {
-	class := segment.Interactive
-	if w.TakesUp { // until it has, lost+found can't be purged to make room
-		class = segment.Essential
-	}
-	w.Code = code
-	w.Builder = w.store.newBuilder(ctx, class, w.Owner, w.Groups, code.FurtherHomes())
-}
-
 // StartOver empties the mover's list, but for any base, and yields the pieces that were in it. Its new pages enter some later groups.
 func (w *Mover) StartOver(ctx context.Context, groups *placement.Groups) (iter.Seq2[replica.Piece, error], error) {
 	tree, err := w.Flush()
@@ -304,7 +312,7 @@ func (w *Mover) StartOver(ctx context.Context, groups *placement.Groups) (iter.S
 		return nil, err
 	}
 	page, open := &manifest.Page{Children: tree}, w.store.Opener(ctx, segment.Background, groups)
-	w.Builder = w.store.newBuilder(ctx, segment.Interactive, w.Owner, groups, w.Code.FurtherHomes())
+	w.Builder = w.store.newBuilder(ctx, segment.Interactive, w.Owner, groups, w.pageCode.FurtherHomes())
 	if w.base == nil {
 		return page.All(open), nil
 	}
