@@ -20,13 +20,15 @@ import (
 func (in *inference) withhold(v *oldVersion) (lineage string) {
 	own := in.records.Get(v.Lineage)
 	own.Family, own.Change = cmp.Or(own.Family, access.FamilyOf(own.Signal, own.Owner)), 1
-	held, lineage := own, v.Lineage+", withheld"
+	held, lineage := own, withheldLineage(v.Lineage)
 	held.Signal, held.Project = IDOf(lineage), cmp.Or(access.Longest(in.mended.embargoes(v)).Project, api.OwnerOnly)
 	own.Withheld, held.Withheld = held.Signal, ""
 	in.records.Set(v.Lineage, own)
 	in.records.Set(lineage, held)
 	return lineage
 }
+
+func withheldLineage(of string) string { return of + ", withheld" }
 
 // doubt says why a version's sources may be wrong. It returns "" if they are known, or if its owner has chosen its terms.
 func (in *inference) doubt(v *oldVersion) string {
@@ -46,7 +48,7 @@ func (in *inference) doubt(v *oldVersion) string {
 			return fmt.Sprintf("it comes from %s, which has been deleted, and release %s did not record which copy that was or came from", input, v.Release)
 		}
 	}
-	return ""
+	return in.doubtOfResponses(v)
 }
 
 // doubtOfInput is doubt for a version that may have gone, if it is of format 1. With no number it is any version of the name.

@@ -103,13 +103,14 @@ func DecodeTop(data []byte) (r *version.Record, top *manifest.Page, err error) {
 
 // UpgradeDump replaces the lineages in a dump of this cluster.
 //
-// An earlier release's dump may not list all that a result came from. An input that is still stored says what is missing.
+// An earlier release's dump may not list all that a result came from. An input or a response that is still stored says what is missing.
 // If it has gone, the result gets an embargo that only its loader can lift, as a stored one does in the migration.
 func (u *Upgrader) UpgradeDump(ctx context.Context, h *dump.Head) error {
 	r := &version.Record{Signal: h.Signal, ID: h.IDs[0], Sources: h.IDs[1:], Original: h.Original}
 	old := slimmed(r)
 	giveIDs(r)
-	if r.Made != nil && strings.HasPrefix(h.Release, "0.3.") && (old.Release == "" || old.Release == sharedLineagesRelease) {
+	mayLack := old.Release == "" || old.Release == sharedLineagesRelease || slices.ContainsFunc(old.Sources, isOldLineage)
+	if len(old.Inputs) > 0 && strings.HasPrefix(h.Release, "0.3.") && mayLack {
 		if err := u.completeDumped(ctx, r, old); err != nil {
 			return err
 		}
@@ -119,15 +120,25 @@ func (u *Upgrader) UpgradeDump(ctx context.Context, h *dump.Head) error {
 }
 
 func (u *Upgrader) completeDumped(ctx context.Context, r *version.Record, old *oldVersion) error {
-	if input, err := u.versions.LoadRecord(ctx, r.Made.Input); err == nil {
-		r.Sources = idsOf(slices.Concat(r.Sources, input.IDs()))
-		return nil
-	} else if !errors.Is(err, errs.NotFound) {
-		return err
+	var kept []string
+	untraced, hasInput := false, false
+	for i, ref := range old.Inputs {
+		switch input, err := u.versions.LoadRecord(ctx, ref); {
+		case err == nil:
+			kept, hasInput = append(kept, input.IDs()...), hasInput || i == 0
+		case !errors.Is(err, errs.NotFound):
+			return err
+		default:
+			mayBeOfCopy := old.Release == sharedLineagesRelease && len(old.copiesBesideInputs(ref)) > 0
+			untraced = untraced || i == 0 && old.isCut() || mayBeOfCopy
+		}
 	}
-	mayBeOfCopy := old.Release == sharedLineagesRelease && len(old.copiesBesideInputs(r.Made.Input)) > 0
-	if old.isCut() || mayBeOfCopy {
+	var err error
+	if !untraced {
+		untraced, err = u.dumpHidesResponse(ctx, old, kept, hasInput)
+	}
+	if r.Sources = idsOf(slices.Concat(r.Sources, kept)); untraced {
 		r.Embargoes = append(r.Embargoes, api.Embargo{Signal: access.UntracedID, Owner: r.Owner, Access: api.Access{Project: cmp.Or(r.Project, api.OwnerOnly)}})
 	}
-	return nil
+	return err
 }

@@ -53,30 +53,31 @@ type oldVersion struct {
 	IsResult bool
 	// Scan counts the ingests before a recording's.
 	Scan int64
-	// Inputs, Release and ReachesRecording are from a result's provenance.
-	Inputs           []signal.Ref
-	Release          string
-	ReachesRecording bool
+	// RecordingStart is nil if a result's inputs don't lead back to a recording.
+	RecordingStart *signal.Time
+	// Inputs and Release are from a result's provenance.
+	Inputs  []signal.Ref
+	Release string
 }
 
 func slimmed(r *version.Record) *oldVersion {
 	v := &oldVersion{
 		Ref: r.Ref(), Stored: r.ID, Lineage: ownLineage(r.Name, r.ID), Original: r.Original, Owner: r.Owner,
-		Sources: r.Sources, Embargoes: r.Embargoes, Kept: !r.Dropped || r.InTrash,
+		Sources: r.Sources, Embargoes: r.Embargoes, Kept: !r.Dropped || r.InTrash, RecordingStart: r.RecordingStart(),
 	}
 	if r.Ingest != nil {
 		v.Scan = int64(r.Ingest.Scan)
 	}
 	if made := r.Made; made != nil {
 		v.Inputs = slices.DeleteFunc([]signal.Ref{made.Input, made.Response}, func(input signal.Ref) bool { return input.Name == "" })
-		v.IsResult, v.Release, v.ReachesRecording = true, made.Release, made.RecordingStart != nil
+		v.IsResult, v.Release = true, made.Release
 	}
 	return v
 }
 
 // isCut reports whether a result's chain passes through a version of format 1 that had gone before any release traced it.
 func (v *oldVersion) isCut() bool {
-	return !v.ReachesRecording && (isOldLineage(v.Lineage) || slices.ContainsFunc(v.Sources, isOldLineage))
+	return v.IsResult && v.RecordingStart == nil && (isOldLineage(v.Lineage) || slices.ContainsFunc(v.Sources, isOldLineage))
 }
 
 // copiesNamed returns the lineages that one of a result's inputs would have, were it an older copy of one of the result's sources.
@@ -218,7 +219,7 @@ func (u *Upgrader) readOldAccess(ctx context.Context) (*oldAccess, error) {
 			if old.versions.Set(keyOf(v.Ref), v); v.Scan > 0 {
 				old.appends.Set(keyOf(v.Ref), v)
 			}
-			needsJobs, needsEvents = needsJobs || v.IsResult && (v.Stored == "" || v.isCut()), needsEvents || v.Release == sharedLineagesRelease
+			needsJobs, needsEvents = needsJobs || v.IsResult && (v.Stored == "" || v.isCut() || slices.ContainsFunc(v.Sources, isOldLineage)), needsEvents || v.Release == sharedLineagesRelease
 		}),
 		decodeEach(ctx, u, oldHeadPrefix, func(name string, h *oldHead) {
 			old.heads.Set(name, *h)
