@@ -3,7 +3,7 @@
 ## The problem
 
 A holding keeps files while its count of references is above zero. A count that is too high leaks files, and one that is too low
-deletes rows that a version lists. The counts were written by hand in eight files, for five kinds of reference. Each writer also had to
+deletes rows that a version lists. The counts were written by hand in nine files, for five kinds of reference. Each writer also had to
 remember the condition on every holding that it changed, and to queue one that reached zero. Only `expectConsistent` recounted, in
 34 places, and the simulation never did. `Mover` had ten exported switches. Nothing said which could go together, and `UseCode` read
 `TakesUp`, so their order mattered.
