@@ -63,6 +63,7 @@ func TestAResultOfAnEarlierReleaseEscapesNoEmbargoThroughAResponse(t *testing.T)
 			memnet.Test(t, func(t *testing.T) {
 				c, dumps, pieces := withOldResponse(t, test.untraced)
 				for _, name := range test.deleted {
+					c.miscounted = true // its holding stays
 					c.commit(catalog.Delete(version.RefKey(version.RecordPrefix, signal.Ref{Name: name, Version: 1})))
 				}
 				c.upgrade()
@@ -88,6 +89,7 @@ func TestAResultOfAnEarlierReleaseEscapesNoEmbargoThroughAResponseWhoseNameWasTa
 		c, dumps, pieces := withOldResponse(t, true)
 		// In this history 0.2.0 made filtered, and then gave the name of its response to a recording.
 		for _, name := range []string{"filtered", "response"} {
+			c.miscounted = true // its holding stays
 			c.commit(catalog.Delete(version.RefKey(version.RecordPrefix, signal.Ref{Name: name, Version: 1})))
 		}
 		w := c.oldWriter(observed("B1133", 150, 500))
