@@ -268,7 +268,7 @@ func (lf *LostAndFound) LookUp(ctx context.Context, id string) (*Source, error) 
 		tries, unsearched, err := lf.gatherBatches(ctx, name, m, true)
 		asked := slices.IndexFunc(tries, func(try *Source) bool { return try.listedAs == id })
 		if unsearched = upkeep.Union(partial, unsearched); len(unsearched) > 0 {
-			return nil, errs.Conflict.Errorf("%s never closed, and nodes %v may hold more of it: start or remove them first", id, unsearched)
+			return nil, errs.Conflict.Errorf("%s never closed, and nodes %v may hold more of it: start or remove any that are down, and try again once the others have sorted their files", id, unsearched)
 		} else if err != nil {
 			return nil, err
 		} else if asked < 0 {
