@@ -14,4 +14,4 @@
 
 **Cost.** On full disks, with more readers than memory, a slow client's part may be read up to 64 times. Uploads are unchanged: their bytes can't be made again.
 
-**Tests.** `TestStalledReadersHoldNoBudgetThoughNoDiskHasRoom`, `TestANewTransferDoesNotWaitBehindAllThatHaveBeenDropped` and `TestSpillsAndSlowReadersLeaveTheRoomThatIsKeptForIngest`. The tester's read takes 0.2 s.
+**Tests.** `TestStalledReadersHoldNoBudgetThoughNoDiskHasRoom`, `TestANewTransferDoesNotWaitBehindAllThatHaveBeenDroppedInRealTime` and `TestSpillsAndSlowReadersLeaveTheRoomThatIsKeptForIngest`. The tester's read takes 0.2 s.

@@ -40,6 +40,7 @@ var timedPackages = map[string]int{
 	"internal/server/node":                 6,
 	"internal/server/pgwire":               4,
 	"internal/server/sql":                  6,
+	"internal/storage/segment":             2, // a mount waits only a moment for its index
 }
 
 // timedName matches such tests in any other package.

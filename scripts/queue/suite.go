@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io/fs"
 	"maps"
 	"math"
 	"os"
@@ -89,7 +90,8 @@ func (s *suite) addTests(b build) {
 	s.step(compile, func(output string) {
 		root, _ := os.Getwd()
 		for line := range strings.Lines(output) {
-			if folder, ok := strings.CutPrefix(strings.TrimSpace(line), "has tests: "+root+"/"); ok {
+			if dir, ok := strings.CutPrefix(strings.TrimSpace(line), "has tests: "); ok {
+				folder, _ := filepath.Rel(root, dir) // both are absolute
 				s.link(b, folder, filepath.Join(root, "bin", b.name+"s", strings.ReplaceAll(folder, "/", "-")+".test"))
 			}
 		}
@@ -173,8 +175,7 @@ func (s *suite) addHand(b build, folder, program string, h hand, reserved int, f
 // addPython queues Python's tests, if $CHIRPDB_PYTHON names an interpreter that can run them.
 func (s *suite) addPython() {
 	python := os.Getenv("CHIRPDB_PYTHON")
-	files, _ := filepath.Glob("python/tests/test_*.py") // the pattern is sound
-	files = slices.DeleteFunc(files, func(file string) bool { return python == "" || !s.wanted.MatchString("python "+file) })
+	files := slices.DeleteFunc(pythonTests("python/tests"), func(file string) bool { return python == "" || !s.wanted.MatchString("python "+file) })
 	for i := range min(pythonShares, len(files)) {
 		p := process{name: fmt.Sprint("pytest ", i), words: []string{python, "-m", "pytest", "-q", "-p", "no:cacheprovider"}}
 		for ; i < len(files); i += pythonShares {
@@ -186,4 +187,15 @@ func (s *suite) addPython() {
 			s.tally.say(output[strings.LastIndex(strings.TrimSpace(output), "\n")+1:])
 		})
 	}
+}
+
+// pythonTests returns the files that pytest would collect from a folder.
+func pythonTests(folder string) (files []string) {
+	_ = filepath.WalkDir(folder, func(path string, _ fs.DirEntry, _ error) error { // which never fails
+		if name := filepath.Base(path); strings.HasSuffix(name, "_test.py") || strings.HasPrefix(name, "test_") && strings.HasSuffix(name, ".py") {
+			files = append(files, path)
+		}
+		return nil
+	})
+	return files
 }

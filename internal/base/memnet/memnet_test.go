@@ -2,7 +2,10 @@ package memnet
 
 import (
 	"io"
+	"os"
+	"os/exec"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 )
@@ -53,9 +56,22 @@ func TestASkipIsPassedOn(t *testing.T) {
 
 func TestTheClockGoesOnFromOneTestToTheNext(t *testing.T) {
 	var first, second time.Time
-	Test(t, func(*testing.T) { time.Sleep(time.Hour); first = time.Now() })
+	Test(t, func(*testing.T) { time.Sleep(longest - time.Second); first = time.Now() })
 	Test(t, func(*testing.T) { second = time.Now() })
 	if first.Before(Epoch) || !second.After(first) {
 		t.Errorf("one ended at %v, and the next began at %v", first, second)
+	}
+}
+
+func TestAWaitOfAnHourEndsTheTest(t *testing.T) {
+	const inChild = "CHIRPDB_TEST_WAITS"
+	if os.Getenv(inChild) != "" {
+		Test(t, func(*testing.T) { time.Sleep(time.Hour) })
+		return
+	}
+	t.Setenv(inChild, "1")
+	output, err := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$").CombinedOutput()
+	if err == nil || !strings.Contains(string(output), t.Name()+" has taken 10m") {
+		t.Errorf("it ended with %v: %s", err, output)
 	}
 }

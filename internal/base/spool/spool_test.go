@@ -100,7 +100,7 @@ func TestStalledReadersHoldNoBudgetThoughNoDiskHasRoom(t *testing.T) {
 	}
 }
 
-func TestANewTransferDoesNotWaitBehindAllThatHaveBeenDropped(t *testing.T) {
+func TestANewTransferDoesNotWaitBehindAllThatHaveBeenDroppedInRealTime(t *testing.T) {
 	const size, clients = 2 * step, 6
 	b := NewBudget(size, nil, func(string) (disk.ScratchFile, error) { return nil, errs.Overloaded.Errorf("full") })
 	resume, refilling, proceed := make(chan struct{}), make(chan struct{}), make(chan struct{})

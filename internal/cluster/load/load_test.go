@@ -158,12 +158,16 @@ func TestPictureDoesNotWaitForASilentNode(t *testing.T) {
 		nodes[2].Mux.HandleFunc(reportPath, func(http.ResponseWriter, *http.Request) { <-release })
 		gatherer := NewPicture(NewMonitor(Config{}), nodes[0].Peers)
 		gatherer.Routes(nodes[0].Mux)
-		go gatherer.Gather(t.Context(), func() []int { return []int{0, 1, 2} })
+		began := time.Now()
+		go gatherer.Gather(t.Context(), func() []int { return []int{0, 2, 1} })
 		for p := NewPicture(NewMonitor(Config{Node: 3}), nodes[3].Peers); ; time.Sleep(10 * time.Millisecond) {
 			p.Copy(t.Context(), 0)
 			got := p.Cached([]int{0, 1, 2})
 			if got[2].Node != 2 || got[2].Age != unknownAge || got[2].Cores < 1 {
 				t.Fatalf("the silent node: %+v", got[2])
+			}
+			if time.Since(began) > 3*tick {
+				t.Fatal("the report of the node that answers has not come")
 			}
 			if got[1].Tasks == 5 && got[1].Age < unknownAge {
 				return

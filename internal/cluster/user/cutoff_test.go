@@ -26,8 +26,9 @@ func TestANodeThatHasLostTheCatalogDoesNotKeepEachCallerWaiting(t *testing.T) {
 		defer stop()
 		_, first := r.Check(ctx, "root", "1")
 		expect(t, first, errs.Unavailable)
-		if _, err := r.Check(ctx, "root", "1"); err != first { //nolint:errorlint // the very same, so no lookup was waited out
-			t.Errorf("the next caller got %v", err)
+		began := time.Now()
+		if _, err := r.Check(ctx, "root", "1"); err != first || time.Since(began) > c.Timeouts().Check/2 { //nolint:errorlint // the very same, so no lookup was waited out
+			t.Errorf("the next caller got %v, after %v", err, time.Since(began))
 		}
 		time.Sleep(time.Second) // a long election, which work that has begun outlasts
 

@@ -45,6 +45,7 @@ func TestTwinsCommitOnTwoNodes(t *testing.T) {
 			c.verify(0, job)
 			// Both nodes have all the input, so the stage has only the edge series to move, and those of any task
 			// that was stolen. With its overlaps, a task takes about 32 bytes of series for each of its samples.
+			// The limit suits the fixture's four cores. With one, the cut has an edge series eight times as long.
 			stolen, diverted = c.stolenSamples(job), put.Load()
 			if last := job.Stages[len(job.Stages)-1]; job.SecondCopy != plan.Computed || last.WireBytes > job.Samples/16+48*stolen+diverted {
 				t.Errorf("the second copy was %s, in a stage of %+v, after the theft of %d samples, and %d bytes put on the other node", job.SecondCopy, last, stolen, diverted)

@@ -88,7 +88,7 @@ func TestStreamIsWrittenBeforeItEndsAndLeavesNothingIfItDoesNot(t *testing.T) {
 			c.must(err)
 		}
 		_, _ = <-written, <-written
-		time.Sleep(2 * leastWriteTimeout) // a slow caller must not make the disks look stalled
+		time.Sleep(2 * c.stores[0].writes.timeout(4<<20, leastWriteTimeout)) // a slow caller must not make the disks look stalled
 		_, tooMuch := w.Next(4 << 20)
 		if _, tooLittle := w.Close(); !errors.Is(tooMuch, errs.Invalid) || !errors.Is(tooLittle, errs.Invalid) {
 			t.Errorf("too much gave %v, and too little %v", tooMuch, tooLittle)

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"context"
 	"encoding/hex"
 	"errors"
 	"math/bits"
@@ -291,7 +292,9 @@ func TestAReadGoesRoundHomesThatStall(t *testing.T) {
 		for _, node := range []int{0, source} {
 			c.onGet(node, func(*http.Request) { <-c.ctx.Done() })
 		}
-		if c.must(c.stores[6].FetchRows(c.ctx, segment.Job, p, p, got)); !bytes.Equal(got, data[0]) {
+		ctx, cancel := context.WithTimeout(c.ctx, hung/2)
+		defer cancel()
+		if c.must(c.stores[6].FetchRows(ctx, segment.Job, p, p, got)); !bytes.Equal(got, data[0]) {
 			t.Error("the piece was misread")
 		}
 	})
