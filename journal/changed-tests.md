@@ -445,3 +445,39 @@ A model checker that had written none of them read every hunk that alters a test
 | `keepsAllWithout`: is the new one as strict? | **Weaker**. `wasMoved` only counts copies, and third copies are made after its first count, so it excuses a deletion with no move. It does fail without its guards. With `collect-linked` left out on node 0 alone, the old test failed 10 runs of 10, and the new one 3. Also require that the disk is no longer a home of the file's group. That failed 10 of 10 there, passed 10 with a forced move, and passed 40 of the four tests as they are. **Applied**, as the checker wrote it. |
 | `TestAZappedTimeDoesNotSpreadAZappedCarrier` | Stricter: 14 for 15, as was asked above. It was not run. |
 | `make race` | As strict, with the same tests and limits. On 32 cores it has five processes of seven threads, for four of nine. It was not run. |
+
+## Changes since f4416be1
+
+A model checker that had written none of them compared every test function and fixture with the `memnet.Test` wrap and `t.Parallel` taken out, **as far as fa9a51fa**.
+The move to virtual time changed no assertion, limit or seed, but it lost one unwritten limit. Verdicts come from reading, unless a run is named.
+
+| Change | Verdict |
+|---|---|
+| Virtual time | **Weaker** in one way: `go test`'s timeout did not bound the product's waits. **Mended**, by a timeout of ten virtual minutes. |
+| The jobs' nodes read an idle machine of four cores | Narrower. Run on both clocks, the converted tests cover 17,784 blocks on the virtual one and 17,831 on the real one. The 162 that only the real one reached are the kernel's sockets and counters, hedged calls to the catalog, errors that came by chance, and the handling of slow nodes, which a loaded machine brought about. |
+| The queue | The same ten packages run under the race detector, and every part of the old Makefile runs. It passed over a package at the root and Python's tests in subfolders, of which there are none yet. **Mended**. It reported 26 other planted failures, among them exits, a kill, a hang, a race and a SIGTERM. Like `go test`, it passes a `TestMain` that runs nothing. |
+| Tests at the lowest priority | The quick ones of storage, `base` and some other packages were run with pauses of 0.7 or 1.5 s. `TestASegmentInTwoDirectoriesHasTheFilesOfBoth` failed, since a mount waits only 200 ms for its index. That package has reserved cores, as has a test of the spool that orders its steps by sleeping. |
+| Nine tests renamed for the queue, and one split in two | The same. |
+| The catalog in memory | It has etcd's limit on operations, but no quota or compaction. The test of a full catalog stays on etcd. |
+| Guards | None lost its test. `free-holding` and `free-parent` became one guard, as did `move-holding` and `mover-base`, since one function gives both conditions. Two proofs name a new backstop. |
+| `TestACrashCostsAboutOneNodesShare` | The same limits, with its victims written down. Other victims break a limit, which is an expected failure. |
+| `TestARuinedFileIsMendedFromAnOldDisk` | Stricter in that no read may do the mending. **Easier** in that it waits for the mending before it asks for a copy, which a clear status does not promise: the copy was refused, with no loss, in 2 runs of 72. |
+| `TestAMovedPieceWhoseCopiesAreDamagedIsNotListedAsLost` | Sound. That piece is taken up, so a sealed one proves the guard. |
+| Two tests that restart nodes before a discard | Sound. Only their preparation changed, to what a restore does. |
+| Tests of older commands, and of founding a catalog by a mere call, with two of the model's searches | They went with their code. The refusals that replaced it are tested. |
+| The ephemeris's tests | As strict, in the new written form. Some inputs were made complete, since an incomplete ephemeris is refused. |
+| `TestResolveAnything`, `TestEveryStepKeepsItsInvariant` | Sound. The first allows for a reference outside the band. The second leaves one rare step to the test of pairs of troubles. |
+| Expected failures that became checks; the rest | As strict or stricter: new names, signatures and cases. |
+
+Then 37 faults were planted in the product, for 35 converted tests that prove no guard. They were chosen for their limits on time, their races and their stalls.
+The tests caught 32, one of them by never ending. `TestRacingJobsStayWithinAQuota` caught its fault in 10 runs of 20, and in 6 of 10 in real time.
+
+| Fault that passed | Why | Outcome |
+|---|---|---|
+| A read does not go round homes that stall | The test had no limit, and the read gives up on them after a minute. | It allows 30 s, and fails. |
+| A slow caller makes the disks look stalled | In real time too. It slept for 1 s, and that write's timeout is 2.2 s. | It sleeps for twice the timeout, and fails. |
+| Reports are gathered from one node at a time | In real time too. The silent node came last, and there was no limit. | It comes sooner, with a limit, and the test fails. |
+| Each caller waits out the catalog's outage | In real time too. Only the error was compared. | The wait is bounded, and the test fails. |
+| A close depends on neither its record, its holding nor the epoch | `TestABatchThatRacesACloseWithGapsIsKeptOrRefused` passed 20 runs, and 10 in real time. | Left, since each of those conditions is a guard with a staged race. |
+
+Three locks were also removed, for the race detector. In eight runs each on virtual time, it found one race 8 times, one 3 times and one never.

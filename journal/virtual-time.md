@@ -49,10 +49,11 @@ No product code had to change.
 - **Housemates** lend memory only over the kernel's sockets. Their test of tiles passed on the network in memory, with nothing lent. It stays in real time, and the fixture refuses the mixture.
 - **etcd's limit on a transaction's operations** was missing from the model. It has it.
 - **Arithmetic takes no time,** so the test that a job reports its time computing stays in real time.
-- **The kernel's counters** follow the wall clock, so the jobs' nodes read an idle machine of four cores instead. `TestTwinsCommitOnTwoNodes` fails with one core on either clock: its join then moves 91,632 bytes, against a limit of 65,536. We first blamed the clock. The limit stands, and the cause is not known.
+- **The kernel's counters** follow the wall clock, so the jobs' nodes read an idle machine of four cores instead. `TestTwinsCommitOnTwoNodes` fails with one core on either clock: its join then moves 91,632 bytes, against a limit of 65,536. We first blamed the clock. The cause is the cut: with fewer tasks the edge series has 8,192 samples for 1,024, which alone are 67,584 bytes. The product is right, and the limit stands for four cores.
 - **Two events can share an instant.** One test took a node's stop to come before the next `time.Now`, and failed under one seed of five. It sleeps for a nanosecond.
 - **Package `priority` remembers times.** Each test's clock therefore goes on from where the last one's ended.
 - **A watchdog for a stopped clock** was itself a limit on the wall clock, which a starved search could have passed. `go test`'s timeout prints the same stacks.
+- **`go test`'s timeout was also a limit on the product.** A read that was made to wait for an hour passed in 9 s. The fixture ends a test after ten virtual minutes. The longest takes 102 s.
 - **A test that waits in vain is dear,** since it computes all 3,000 ticks of its minute. Some guards' proofs fail that way, so they stop at the first failed subtest.
 
 ## What stays in real time
