@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"io"
 	"log"
-	"math/rand/v2"
 	"net"
 	"net/http"
 	"os"
@@ -18,7 +17,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -99,20 +97,33 @@ type cluster struct {
 }
 
 // Ports stay above those that outgoing connections and other packages' tests take, since nodes stop and start.
-var (
-	firstPort = 61000 + 256*rand.Int32N(8)
-	ports     atomic.Int32
-)
+// Several processes may run these tests at once, so each claims blocks of ports, by listening on a block's first for good.
+const firstPort, portBlock = 61000, 64
+
+var ports struct {
+	sync.Mutex
+	last, end int
+	claims    []net.Listener
+}
 
 func freeAddr() string {
+	ports.Lock()
+	defer ports.Unlock()
 	syscall.ForkLock.RLock() // or a process being started would hold the port for a moment
 	defer syscall.ForkLock.RUnlock()
-	for {
-		if l, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", firstPort+ports.Add(1))); err == nil {
-			check(l.Close())
-			return l.Addr().String()
+	for block := firstPort; block+portBlock < 1<<16; {
+		if ports.last++; ports.last < ports.end {
+			if l, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", ports.last)); err == nil {
+				check(l.Close())
+				return l.Addr().String()
+			}
+		} else if claim, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", block)); err == nil {
+			ports.last, ports.end, ports.claims = block, block+portBlock, append(ports.claims, claim)
+		} else {
+			block += portBlock
 		}
 	}
+	panic("there are no free ports")
 }
 
 func freeAddrs() member.Addrs { return member.Addrs{Addr: freeAddr(), CatalogAddr: freeAddr()} }
