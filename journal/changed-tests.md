@@ -457,7 +457,7 @@ The move to virtual time changed no assertion, limit or seed, but it lost one un
 | The jobs' nodes read an idle machine of four cores | Narrower. Run on both clocks, the converted tests cover 17,784 blocks on the virtual one and 17,831 on the real one. The 162 that only the real one reached are the kernel's sockets and counters, hedged calls to the catalog, errors that came by chance, and the handling of slow nodes, which a loaded machine brought about. |
 | The queue | The same ten packages run under the race detector, and every part of the old Makefile runs. It passed over a package at the root and Python's tests in subfolders, of which there are none yet. **Mended**. It reported 26 other planted failures, among them exits, a kill, a hang, a race and a SIGTERM. Like `go test`, it passes a `TestMain` that runs nothing. |
 | Tests at the lowest priority | The quick ones of storage, `base` and some other packages were run with pauses of 0.7 or 1.5 s. `TestASegmentInTwoDirectoriesHasTheFilesOfBoth` failed, since a mount waits only 200 ms for its index. That package has reserved cores, as has a test of the spool that orders its steps by sleeping. |
-| Nine tests renamed for the queue, and one split in two | The same. |
+| Ten tests renamed for the queue, and one split in two | The same. |
 | The catalog in memory | It has etcd's limit on operations, but no quota or compaction. The test of a full catalog stays on etcd. |
 | Guards | None lost its test. `free-holding` and `free-parent` became one guard, as did `move-holding` and `mover-base`, since one function gives both conditions. Two proofs name a new backstop. |
 | `TestACrashCostsAboutOneNodesShare` | The same limits, with its victims written down. Other victims break a limit, which is an expected failure. |
@@ -480,4 +480,4 @@ The tests caught 32, one of them by never ending. `TestRacingJobsStayWithinAQuot
 | Each caller waits out the catalog's outage | In real time too. Only the error was compared. | The wait is bounded, and the test fails. |
 | A close depends on neither its record, its holding nor the epoch | `TestABatchThatRacesACloseWithGapsIsKeptOrRefused` passed 20 runs, and 10 in real time. | Left, since each of those conditions is a guard with a staged race. |
 
-Three locks were also removed, for the race detector. In eight runs each on virtual time, it found one race 8 times, one 3 times and one never.
+Three locks were also removed, for the race detector. In eight runs each on virtual time, it found one race 8 times, one 3 times and one never. In real time it was 8, 4 and never.
