@@ -127,6 +127,7 @@ ada ingest freed 27:256@100000 --append`
 	afterRestore = `
 | admin catalog reopen
 | admin catalog found FOUND:lost.private@1 --into found.copy
+| admin set found.copy --project Q
 | bob fft found.copy --into found.copy.f
 
 # This leaves lost+found with the only links to the start of an append.
@@ -252,7 +253,7 @@ func writeRecording(t *testing.T, spec string) string {
 	var seed, samples, first int64
 	_, _ = fmt.Sscanf(spec, "%d:%d@%d", &seed, &samples, &first) // the last is optional
 	header := make([]byte, 4096)
-	copy(header, "HDR_VERSION 1.0\nHDR_SIZE 4096\nSOURCE B1937+21\nFREQ 1400\nBW 16\nTSAMP 0.0625\nNBIT 8\nNDIM 2\nNPOL 2\nNCHAN 1\n"+
+	copy(header, "HDR_VERSION 1.0\nHDR_SIZE 4096\nSOURCE B1937+21\nFREQ 1400\nBW 16\nTSAMP 0.0625\nNBIT 8\nNDIM 2\nNPOL 2\nNCHAN 1\nFD_POLN LIN\n"+
 		"UTC_START 2023-11-14-22:13:20\nOBS_OFFSET "+strconv.FormatInt(4*first, 10)+"\n")
 	data := pattern(voltages(samples))
 	for i := range data {
