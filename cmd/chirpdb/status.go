@@ -86,7 +86,7 @@ func statusOf(ctx context.Context, dir *config.Cluster) (clusterStatus, error) {
 		}
 	}
 	if len(up) == 0 {
-		s.Problem = "no node is serving; `chirpdb cluster start` starts a local cluster"
+		s.Problem = "no node is serving; " + dir.WhyNoneServes(statuses)
 		return s, nil
 	}
 	health, err := askHealth(ctx, dir, up, &s.JobCounts)

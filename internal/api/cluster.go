@@ -67,6 +67,8 @@ type NodeStatus struct {
 	Serving bool `json:"serving"`
 	// LoadingCatalog says that its member is reading the catalog's files, or being sent them.
 	LoadingCatalog bool `json:"loading_catalog,omitempty"`
+	// Waiting is what it knows that the catalog waits for, while it does not serve.
+	Waiting string `json:"waiting,omitempty"`
 	// Upgrading says that it serves only administration so far.
 	Upgrading bool `json:"upgrading,omitempty"`
 	// Sees is how many nodes it takes to be up, itself included.

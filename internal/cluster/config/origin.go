@@ -41,7 +41,8 @@ const (
 // CreateCatalog has a new cluster's nodes found their catalog, and waits until they serve. It refuses if any that answers has had one.
 func (c *Cluster) CreateCatalog(ctx context.Context) error {
 	if _, known := c.origin(); known {
-		return errs.Exists.Errorf("the cluster in %s has had a catalog: start its nodes, or see `chirpdb catalog restore --help`", c.Dir)
+		return errs.Exists.Errorf("the cluster in %s has had a catalog, so no other is created. If `chirpdb cluster status` finds that no node serves, "+
+			"start the nodes, or see `chirpdb catalog restore --help`", c.Dir)
 	}
 	probe, err := c.newProbe()
 	if err != nil {
@@ -52,18 +53,19 @@ func (c *Cluster) CreateCatalog(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	var statuses []Status
 	for began := monotonic.Now(); time.Since(began) < createLimit && ctx.Err() == nil; sleep.For(ctx, pollPeriod+time.Duration(len(nodes))*time.Millisecond) {
 		for _, n := range nodes { // each time, since nodes keep the leave only in memory
 			if err := probe.Call(ctx, n.ID, CreatePath, Create{}, nil); !errors.Is(err, errs.Unavailable) {
 				break
 			}
 		}
-		if !slices.ContainsFunc(c.ask(ctx, probe, nodes), func(s Status) bool { return !s.Up }) {
+		if statuses = c.ask(ctx, probe, nodes); !slices.ContainsFunc(statuses, func(s Status) bool { return !s.Up }) {
 			_ = c.NoteFounded() // the directory may be read-only
 			return nil
 		}
 	}
-	return cmp.Or(ctx.Err(), errs.Unavailable.Errorf("the nodes have been told to create the catalog, and do not serve yet: start any that are down, and see their logs"))
+	return cmp.Or(ctx.Err(), errs.Unavailable.Errorf("the nodes have been told to create the catalog, and do not serve yet; %s", c.WhyNoneServes(statuses)))
 }
 
 // newNodes returns the nodes that answer, if none of them has had a catalog.

@@ -2,6 +2,7 @@ package config
 
 import (
 	"context"
+	"fmt"
 
 	"golang.org/x/sync/errgroup"
 
@@ -40,6 +41,19 @@ func (c *Cluster) Status(ctx context.Context) ([]Status, error) {
 		}
 	}
 	return statuses, ctx.Err()
+}
+
+// WhyNoneServes gives the cause and the remedy, given the statuses of nodes that do not serve.
+func (c *Cluster) WhyNoneServes(statuses []Status) string {
+	for _, s := range statuses {
+		if s.Waiting != "" {
+			return fmt.Sprintf("node %d says that %s", s.Node, s.Waiting)
+		}
+	}
+	if c.Local != nil {
+		return "`chirpdb cluster start` starts a local cluster"
+	}
+	return "start any nodes that are down, and see their logs"
 }
 
 // nobody is the number in a probe's certificate.

@@ -11,7 +11,9 @@ import (
 // serveCreate takes an administrator's leave to found a catalog. Nothing else gives it, since nodes that have been
 // set up again from their first images can't be told from new ones.
 func (n *node) serveCreate(_ context.Context, order config.Create) (none struct{}, _ error) {
-	if order.OnlyAsk {
+	if n.joined.Load() != nil {
+		return none, errs.Exists.Errorf("node %d already serves the cluster's catalog, so there is nothing to create", n.ID)
+	} else if order.OnlyAsk {
 		if had, err := n.host.HasHadCatalog(); err != nil || !had {
 			return none, err
 		}

@@ -299,5 +299,8 @@ func (n *node) serveStatus(context.Context, struct{}) (api.NodeStatus, error) {
 	}
 	status := n.status()
 	status.LoadingCatalog = n.host.Loading()
+	if why := n.host.Trouble(); why != nil {
+		status.Waiting = why.Error()
+	}
 	return status, nil
 }
