@@ -105,6 +105,11 @@ func (v *vdifReader) addedAfter(data []byte, h vdifHeader, spacing *vdifSpacing,
 	if headerAt(length + least) {
 		return least
 	}
+	// A hole in a file reads as zeros. One that took the next header may have begun in this frame.
+	var hole [16]byte
+	if bytes.HasPrefix(data[length-8:], hole[:]) {
+		return -1
+	}
 	at := length
 	if !headerAt(at) {
 		near := data[:min(int64(len(data)), v.reachOfTear()+2*least)]
@@ -120,21 +125,14 @@ func (v *vdifReader) addedAfter(data []byte, h vdifHeader, spacing *vdifSpacing,
 		return 0
 	case spacing.recognises(data[length:at]), added <= maxPacketHeader && (added == before || headerAt(2*at)):
 		return added
-	case added > least && v.nothingLost(h, parseVDIF(data[at:]), added-least, spacing):
+	case added <= least:
+		return -1
+	}
+	// Strange bytes may be what is left of a frame whose header was lost, with the end of this one.
+	// They are not if they are unlike samples, or if the frames keep an order and none is missing from it.
+	usual, orderly := spacing.successor[h.thread()]
+	if holdsCounters(data[length:at-least], data[:length]) || orderly && usual == spacing.step(v, h, parseVDIF(data[at:])) {
 		return added
 	}
 	return -1
-}
-
-// nothingLost reports whether a frame is the one that should follow another, so that some strange bytes between them were added.
-// Otherwise those may be what is left of a frame whose header was lost, with the end of the first.
-func (v *vdifReader) nothingLost(h, next vdifHeader, strange int64, spacing *vdifSpacing) bool {
-	const maxAdded = 64
-	from, to := v.stampOf(h), v.stampOf(next)
-	few := strange <= maxAdded
-	adjacent := to == from || to == from+1 || few && to == makeStamp(from.second()+1, 0)
-	if thread, known := spacing.successor[h.thread()]; known {
-		return adjacent && next.thread() == thread && (few || thread == h.thread())
-	}
-	return adjacent && few && next.thread() != h.thread()
 }

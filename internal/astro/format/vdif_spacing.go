@@ -24,7 +24,24 @@ type vdifSpacing struct {
 	// lead is what comes before the first frame, and recurring has one example of each other length that looked alike twice.
 	lead      []byte
 	recurring map[int][]byte
-	successor map[int]int // the thread that nearly always follows each, if there is one
+	// successor has the step that nearly always follows each thread's frame. It is empty if any frames are out of order.
+	successor map[int]vdifStep
+	highest   int64 // frame number
+}
+
+// vdifStep leads from one frame to the next in an input.
+type vdifStep struct {
+	from, to int // threads
+	frames   int // by which time moves on, or -1 if it goes back
+}
+
+// step returns the one between two frames. A second may end at any frame that is numbered as high as those seen.
+func (s *vdifSpacing) step(v *vdifReader, h, next vdifHeader) vdifStep {
+	from, to := v.stampOf(h), v.stampOf(next)
+	if from.number() >= s.highest && to == makeStamp(from.second()+1, 0) {
+		to = from + 1
+	}
+	return vdifStep{h.thread(), next.thread(), int(min(max(to-from, -1), 2))}
 }
 
 // least returns how many bytes follow every whole frame.
@@ -37,15 +54,23 @@ func (s *vdifSpacing) least() int64 {
 
 // recognises reports whether some bytes between two frames are the recorder's own.
 func (s *vdifSpacing) recognises(between []byte) bool {
-	return slices.Contains(s.usual, int64(len(between))) || alike(between, s.recurring[len(between)]) ||
-		int64(len(between)) > s.least() && alike(between, s.lead[max(0, len(s.lead)-len(between)):])
+	return slices.Contains(s.usual, int64(len(between))) ||
+		s.alike(between, s.recurring[len(between)]) || s.alike(between, s.lead[max(0, len(s.lead)-len(between)):])
+}
+
+// holdsCounters reports whether some bytes have the zeros of a header's small numbers, and a frame's samples do not.
+func holdsCounters(strange, frame []byte) bool {
+	zeros, samples := bytes.Count(strange, []byte{0}), frame[min(len(frame), vdifHeaderSize):]
+	return zeros >= 2 && 4*zeros >= len(strange) && 64*bytes.Count(samples, []byte{0}) < len(samples)
 }
 
 // alike reports whether two runs of bytes agree in too many places for samples. Headers differ in their counters and lengths.
-func alike(a, b []byte) bool {
+// The bytes that come with every frame are left out, since they would agree after a torn frame too.
+func (s *vdifSpacing) alike(a, b []byte) bool {
 	if len(a) != len(b) {
 		return false
 	}
+	a = a[:max(0, int64(len(a))-s.least())]
 	same := 0
 	for i := range a {
 		if a[i] == b[i] {
@@ -69,9 +94,8 @@ func (v *vdifReader) learnSpacing(in *input) (*vdifSpacing, error) {
 	if parseVDIF(data).shape() != v.model.shape() {
 		at = v.nextHeader(data)
 	}
-	s := &vdifSpacing{lead: slices.Clone(data[max(0, at-maxBlockHeader):at]), recurring: map[int][]byte{}, successor: map[int]int{}}
-	lengths, latest, pairs := map[int64]int{}, map[int][]byte{}, 0
-	followed, follows := map[int]int{}, map[[2]int]int{}
+	s := &vdifSpacing{lead: slices.Clone(data[max(0, at-maxBlockHeader):at]), recurring: map[int][]byte{}, successor: map[int]vdifStep{}}
+	var pairs []vdifPair
 	for at < int64(len(data)) {
 		h := parseVDIF(data[at:])
 		rest := data[min(at+h.frameBytes(), int64(len(data))):]
@@ -79,31 +103,58 @@ func (v *vdifReader) learnSpacing(in *input) (*vdifSpacing, error) {
 		if !v.known(parseVDIF(rest)) {
 			between = rest[:v.nextHeader(rest)]
 		}
-		if at += h.frameBytes() + int64(len(between)); at >= int64(len(data)) {
-			break
+		at += h.frameBytes() + int64(len(between))
+		if at < int64(len(data)) && !bytes.Contains(between, vdifFill) { // which stands for lost frames
+			pairs = append(pairs, vdifPair{h, parseVDIF(data[at:]), between})
 		}
-		if bytes.Contains(between, vdifFill) { // which stands for lost frames
-			continue
-		}
-		if alike(between, latest[len(between)]) {
-			s.recurring[len(between)] = slices.Clone(between)
-		}
-		latest[len(between)] = between
-		lengths[int64(len(between))]++
-		followed[h.thread()]++
-		follows[[2]int{h.thread(), parseVDIF(data[at:]).thread()}]++
-		pairs++
+	}
+	s.learnBytes(pairs)
+	s.learnOrder(v, slices.DeleteFunc(pairs, func(p vdifPair) bool { return p.first.invalid() || p.next.invalid() }))
+	return s, nil
+}
+
+// vdifPair is two frames that are neighbours in an input.
+type vdifPair struct {
+	first, next vdifHeader
+	between     []byte
+}
+
+func (s *vdifSpacing) learnBytes(pairs []vdifPair) {
+	lengths, latest := map[int64]int{}, map[int][]byte{}
+	for _, p := range pairs {
+		lengths[int64(len(p.between))]++
 	}
 	for n, count := range lengths {
-		if (n == 0 || count >= 3) && 4*count >= pairs {
+		if (n == 0 || count >= 3) && 4*count >= len(pairs) {
 			s.usual = append(s.usual, n)
 		}
 	}
 	slices.Sort(s.usual)
-	for pair, count := range follows {
-		if 3*count > 2*followed[pair[0]] {
-			s.successor[pair[0]] = pair[1]
+	for _, p := range pairs {
+		n := len(p.between)
+		if s.alike(p.between, latest[n]) {
+			s.recurring[n] = slices.Clone(p.between)
+		}
+		latest[n] = p.between
+	}
+}
+
+func (s *vdifSpacing) learnOrder(v *vdifReader, pairs []vdifPair) {
+	followed, taken := map[int]int{}, map[vdifStep]int{}
+	for _, p := range pairs {
+		s.highest = max(s.highest, p.first.number())
+	}
+	for _, p := range pairs {
+		followed[p.first.thread()]++
+		taken[s.step(v, p.first, p.next)]++
+	}
+	for step, count := range taken {
+		if step.frames < 0 || step.frames == 0 && step.from != step.to && taken[vdifStep{step.to, step.from, 0}] > 0 {
+			clear(s.successor)
+			return
+		}
+		if step.frames <= 1 && 3*count > 2*followed[step.from] {
+			s.successor[step.from] = step
 		}
 	}
-	return s, nil
 }
