@@ -78,7 +78,7 @@ func TestTheTutorial(t *testing.T) {
 		checkOtherFolds(t, s)
 		checkJoinedRecorders(t, s)
 		for _, spin := range []string{"F0 640.123456789", "P0 0.0015622"} {
-			setting := `sed 's/09:00/12:00/; s/^F0.*/` + spin + `\nDMX_0001 0.3\nDMXR1_0001 59344.0833\nDMXR2_0001 59345/' pulsar.par > set.par
+			setting := `sed 's/09:00/12:00/; s/^F0.*/` + spin + `\nGLEP_1 59344.087\nGLPH_1 0.3/' pulsar.par > set.par
 				chirpdb generate -o x.dada --samples 99999 --par set.par --telescope pks --start 2021-05-10T02:00:00Z 2>&1 || true`
 			if said := s.run(t, setting); !strings.Contains(said, "misses the ephemeris") {
 				t.Errorf("for a step in phase, with %s: %s", spin, said)

@@ -36,7 +36,7 @@ func Predict(ctx context.Context, attempts ...polyco.Attempt) (string, error) {
 			return predictor, nil
 		}
 		missed = errs.Invalid.Errorf("tempo2's finest predictor, for %q, misses the ephemeris by %.2g s, and only %.2g s would keep the pulse sharp: "+
-			"check that its EPHEM covers the date, fold a shorter time or a narrower band, with no glitch or edge of a DMX range in it, or give a --predictor of your own", a.Pred, worst, a.Within)
+			"check that its EPHEM covers the date, fold a shorter time or a narrower band, at least 11 minutes from any glitch, or give a --predictor of your own", a.Pred, worst, a.Within)
 	}
 	return "", missed
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 
@@ -57,7 +58,8 @@ func phases(t *testing.T, par string) (first, last float64) {
 		t.Fatal(err)
 	}
 	_, first = blocks[0].Phase(scan.From.Sub(blocks[0].Mid))
-	_, last = blocks[0].Phase(scan.To.Sub(blocks[0].Mid))
+	end := blocks[slices.IndexFunc(blocks, func(b polyco.Block) bool { return scan.To.Sub(b.Mid) <= b.Span/2 })]
+	_, last = end.Phase(scan.To.Sub(end.Mid))
 	return first, last
 }
 

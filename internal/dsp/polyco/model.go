@@ -217,6 +217,10 @@ func (m *Model) add(t *term) error {
 	}
 	switch old := m.terms[key]; {
 	case old == nil:
+	case t.name == "NE_SW" && math.Abs(t.number-old.number) <= 5e-4 && len(t.value) != len(old.value): // tempo2 writes it again, with three decimals
+		if len(t.value) < len(old.value) {
+			return nil
+		}
 	case old.value != t.value && (t.kind > date || !isNumber(t.value) || old.exact().Cmp(t.exact()) != 0):
 		return t.contradicts(old)
 	case old.String() > t.String(): // whichever came first

@@ -116,7 +116,7 @@ func TestAnIncompleteOrInconsistentEphemerisIsRefused(t *testing.T) {
 		without("RAJ", "DECJ"): "no position", without("RAJ", "DECJ") + "RAJD 270\nDECJD -24\n": "no position", without("DECJ"): "both RAJ and DECJ",
 		without("PEPOCH"): "PEPOCH", without("PEPOCH") + "PEPOCH 0\n": "PEPOCH", without("F0") + "F0 0\n": "F0", without("PSRJ"): "PSRJ",
 		without("DM") + tightOrbit: "needs DM", without("PEPOCH") + "PEPOCH 2009.5\n": "MJD", without("F0") + "P0 4 ms\n": "unit",
-		"PMELONG 1\n" + lonePulsar: "line 1", without("RAJ", "DECJ") + "ELONG 3\nELAT 4\nPMDEC 1\n": "another frame",
+		"PMELONG 1\nPMRA 1\n" + lonePulsar: "line 1", without("RAJ", "DECJ") + "ELONG 3\nELAT 4\nPMDEC 1\nPMELAT 1\n": "another frame",
 		without("RAJ", "DECJ") + "ELONG 3\nELAT 4\nECL MINE\n": "ECL MINE", lonePulsar + "ELONG 3\nELAT 4\n": "contradicts line 2",
 		lonePulsar + "F0 250.1\n": "contradicts line 4", lonePulsar + "P0 0.00410\n": "contradicts line 4", lonePulsar + "F1 -1.0e-15\nP1 9.0e-20\n": "contradicts",
 		lonePulsar + "F1 -1.2\n": "Hz/s", lonePulsar + "PX 1 PMRA 2\n": "its own", lonePulsar + "UNITS TBD\n": "TBD", lonePulsar + "TIMEEPH IF98\n": "FB90",

@@ -69,6 +69,9 @@ func (m *Model) rate(name string) float64 {
 
 // settleOrbit leaves an orbit whose model has its elements, and computes every term.
 func (m *Model) settleOrbit() error {
+	if m.restatesPeriod() {
+		m.setAside("FB0", "FB1")
+	}
 	if binary := m.terms["BINARY"]; m.value("BINARY") == "BT" && m.has("FB0") { // as PINT writes it
 		m.edit(binary.line, m.derive("BINARY", "BTX", binary.line))
 	}
@@ -99,6 +102,13 @@ func (m *Model) settleOrbit() error {
 	}
 	m.settleDecay()
 	return m.checkRefinements()
+}
+
+// restatesPeriod reports whether FB0 and FB1 are only PB and PBDOT again, as a catalogue lists them, in a model that reads just those.
+func (m *Model) restatesPeriod() bool {
+	frequency, change, hertz := m.terms["FB0"], m.terms["FB1"], 1/(86400*m.number("PB"))
+	return frequency != nil && m.has("PB") && !slices.Contains(strings.Fields(frequency.models), m.value("BINARY")) && !m.has("FB2") &&
+		frequency.agrees(hertz) && (change == nil || change.agrees(-m.rate("PBDOT")*hertz*hertz))
 }
 
 // settleDecay puts a change of the orbital period that the model lacks as one that it has.

@@ -13,12 +13,13 @@ import (
 // frame names a system's two angles, and the terms of a motion in it.
 type frame struct {
 	along, across string
-	motion        []string
+	motion        []string // along and across, in pairs
+	otherPole     float64  // the longitude of the other system's north pole
 }
 
 var (
-	equatorial = frame{"RAJ", "DECJ", []string{"PMRA", "PMDEC", "PMRA2", "PMDEC2"}}
-	ecliptic   = frame{"ELONG", "ELAT", []string{"PMELONG", "PMELAT", "PMELONG2", "PMELAT2"}}
+	equatorial = frame{"RAJ", "DECJ", []string{"PMRA", "PMDEC", "PMRA2", "PMDEC2"}, 270}
+	ecliptic   = frame{"ELONG", "ELAT", []string{"PMELONG", "PMELAT", "PMELONG2", "PMELAT2"}, 90}
 )
 
 // obliquities has that of the ecliptic, in arcseconds, by the values of ECL.
@@ -64,11 +65,33 @@ func (m *Model) settlePosition() error {
 			kept, other = other, kept
 		}
 	}
-	if stray := m.moving(other); stray != nil && (!m.has(other.along) || m.moving(kept) == nil) {
-		return stray.refuse("is a motion in another frame than that of %s and %s: give %s and %s", kept.along, kept.across, kept.motion[0], kept.motion[1])
+	switch stray := m.moving(other); {
+	case stray == nil:
+	case m.moving(kept) == nil:
+		m.turnMotion(other, kept, stray.line)
+	case !m.has(other.along):
+		return stray.refuse("is a motion in another frame than that of %s and %s: give only %s and %s", kept.along, kept.across, kept.motion[0], kept.motion[1])
 	}
 	m.overrule(append([]string{other.along, other.across}, other.motion...)...)
 	return m.settleEcliptic()
+}
+
+// turnMotion gives a motion in the position's frame. A catalogue may take the two from different papers.
+func (m *Model) turnMotion(from, to frame, given line) {
+	const radians = math.Pi / 180
+	sinTilt, cosTilt := math.Sincos(obliquities["DEFAULT"] / 3600 * radians)
+	sinLong, cosLong := math.Sincos((to.otherPole - m.number(to.along)) * radians)
+	sinLat, cosLat := math.Sincos(m.number(to.across) * radians)
+	sin, cos := math.Sincos(math.Atan2(sinTilt*sinLong, cosTilt*cosLat-sinTilt*sinLat*cosLong)) // of the position angle of the other north
+	m.overrule(to.motion...)
+	for i := 0; i < len(to.motion); i += 2 {
+		east, north := m.number(from.motion[i]), m.number(from.motion[i+1])
+		for j, v := range []float64{east*cos + north*sin, north*cos - east*sin} {
+			if v != 0 {
+				m.edits = append(m.edits, fmt.Sprintf("add %q", m.derive(to.motion[i+j], fmt.Sprintf("%.10g", v), given)))
+			}
+		}
+	}
 }
 
 // slackIn returns the degrees by which the position in a frame may be out.

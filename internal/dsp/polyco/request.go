@@ -62,21 +62,55 @@ func (m *Model) Attempts(site string, scan Scan, lowMHz, highMHz float64) ([]Att
 	aim := min(worst, max(aimTurns/m.SpinHz(), aimSeconds))
 	terms := m.termsInFrequency(lowMHz, highMHz, aim)
 	// tempo2's delay in the troposphere is some tens of ns, but has poles below the horizon, which no series can follow.
-	airless := Model{terms: maps.Clone(m.terms)}
-	airless.derive("CORRECT_TROPOSPHERE", "N", line{})
+	smooth := Model{terms: maps.Clone(m.terms)}
+	smooth.holdRanges("DMX", scan)
+	smooth.holdRanges("CHROMX", scan)
+	stepped := !maps.Equal(smooth.terms, m.terms)
+	smooth.derive("CORRECT_TROPOSPHERE", "N", line{})
 
 	var attempts []Attempt
 	for i, f := range []fineness{{usual.seconds, usual.inTime, terms}, {600, 16, 2 * terms}, {150, 16, 4 * terms}} {
 		a := f.within(seconds).attempt(site, scan, lowMHz, highMHz)
-		if a.Par, a.Within = airless.String(), aim; i == 0 {
+		if a.Par, a.Within = smooth.String(), aim; i == 0 {
 			a.Par = m.String()
 		}
 		if i == 0 || a != attempts[len(attempts)-1] {
 			attempts = append(attempts, a)
 		}
 	}
+	if stepped { // then the first will not do, even if a short range slips between the points of tempo2's grid
+		attempts[0].Within = 0
+	}
 	attempts[len(attempts)-1].Within = worst
 	return attempts, nil
+}
+
+// holdRanges moves the edges of a term's ranges of dates out of a scan and its margins. A timing array ends each range at an arrival,
+// which is the middle of a scan, and the medium takes no step there. The whole scan gets the value of the range that has most of it.
+func (m *Model) holdRanges(term string, scan Scan) {
+	const margin = 2 * marginSeconds / 86400.0
+	from, to := mjdOf(scan.From), mjdOf(scan.To)
+	var ranges [][2]string
+	held, most := (from+to)/2, 0.0
+	for _, t := range m.inOrder() {
+		if index, is := strings.CutPrefix(t.name, term+"_"); is && !t.isZero() {
+			edges := [2]string{term + "R1_" + index, term + "R2_" + index}
+			if first, last := max(from, m.number(edges[0])), min(to, m.number(edges[1])); last-first > most {
+				held, most = (first+last)/2, last-first
+			}
+			ranges = append(ranges, edges)
+		}
+	}
+	for _, edges := range ranges {
+		for _, name := range edges {
+			switch edge := m.number(name); {
+			case edge > from-margin && edge < held:
+				m.derive(name, fmt.Sprintf("%.6f", from-margin), line{})
+			case edge >= held && edge < to+margin:
+				m.derive(name, fmt.Sprintf("%.6f", to+margin), line{})
+			}
+		}
+	}
 }
 
 // termsInFrequency estimates how many keep a predictor within some seconds. tempo2 takes out a delay of constant

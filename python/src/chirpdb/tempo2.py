@@ -60,7 +60,7 @@ def _predict(needed: dict[str, Any]) -> str:
     raise errors.Invalid(
         f"tempo2's finest predictor, for {attempt['pred']!r}, misses the ephemeris by {worst:.2g} s, and only "
         f"{attempt['within_s']:.2g} s would keep the pulse sharp: check that its EPHEM covers the date, fold a "
-        "shorter time or a narrower band, with no glitch or edge of a DMX range in it, or give a predictor of your own"
+        "shorter time or a narrower band, at least 11 minutes from any glitch, or give a predictor of your own"
     )
 
 
