@@ -7,3 +7,8 @@
   neither it has a note. Rounding carries, so no angle ends in 60 seconds.
 - **Cost.** None.
 - **Test.** `TestAnArchiveHasThePulsarsPosition`, `TestFilesForSearchesTakeAPositionInDegrees`, `TestRoundingAPositionCarries`.
+
+## Its script can't tell, and is at fault
+
+A model tester that wrote neither it nor the fix traced it. Its ephemeris has a `TZRMJD` and no `UNITS`, so the fold is refused before any export, as at f4416be1.
+The refusal is right: tempo2's phases by TDB and by TCB differ by 0.18 of a turn. With either `UNITS` added, the script keeps its promise, and PSRCHIVE shows 19:39:38.561 +21:34:59.1.

@@ -15,3 +15,5 @@ The script that showed this bug exits with 1 at f4416be1 and since. It was trace
 - The refusal is "the ephemeris has no UNITS, and the wrong time scale could move the pulse from phase 0". It has nothing to do with the leap second: the script's control, a year from any, is refused alike.
 - The refusal is right. The file has a `TZRMJD` 7.5 years before the scan, and no sign of which program wrote it. TCB gains 3.7 s on TDB in that time, which is 1,965 turns, so the two readings give unrelated phases. See [that check](guessed-time-scale-moves-the-pulse.md).
 - With `UNITS TDB` or `UNITS TCB` added, and no other change, the script reports its promise kept.
+
+A second model tester agrees. With either line the script keeps its promise, and tempo2's phases by the two differ by 0.04 of a turn, or 41 of the profile's bins.

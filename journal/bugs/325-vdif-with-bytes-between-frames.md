@@ -17,6 +17,6 @@
 
 **Cost.** None that `BenchmarkRead` shows: in three runs each, 2-bit frames were read at 2,141 to 2,584 MB/s before, and 2,365 to 2,675 after.
 
-**Limits.** A tear that leaves exactly the usual spacing can't be seen, as in a file with none. A block's header that looks like nothing in the first 2 MiB is still judged by the frames' times.
+**Limits.** A tear that leaves exactly the usual spacing can't be seen, as in a file with none. [Testing](../testing-the-fixes-of-ephemerides-and-formats.md) closed the other cases.
 
 **Tests.** `TestVDIFPacketsKeepEverySoundFrameAndNoTornOne`, `TestVDIFBlocksScatteredOverFilesKeepEverySoundFrame` and `TestASerialNumberDoesNotMakeAFramesSecondItsLength`.

@@ -14,7 +14,7 @@
 | Compare with the parameters that tempo2 writes back | Not built. It needs the same model to compare with, and a client to run it, which SQL lacks. |
 | Require the canonical text beside a `--predictor` | Rejected. It would refuse every real file in SQL, and the remaking of every stored profile. Each step that changes tempo2's reading notes an edit instead, and only a file with edits is refused. |
 | Keep noise models as live lines | Rejected. tempo2 has room for 50 or 100 of each, unchecked, and takes `EQUAD` for a term of its `QUAD`. `JUMP` stays, since it reads that as a whole line. |
-| Turn a proper motion into the position's frame | Not built. It is more likely a slip than a fit. |
+| Turn a proper motion into the position's frame | Not built at first, as more likely a slip than a fit. [Testing](../testing-the-fixes-of-ephemerides-and-formats.md) found it in psrcat, and built it. |
 | Of `F0` and `P0`, take the one with more digits | Rejected. `F0 320` may be exact. `P0` must be `F0`'s, rounded, or the file is refused. |
 
 ## On real files

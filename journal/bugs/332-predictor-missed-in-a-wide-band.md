@@ -18,5 +18,5 @@ For half an hour at 1,100 to 1,900 MHz, 74 of 80 real files passed at the first 
 - **Wrong guess.** Shorter segments were expected always to help. Where the pulsar is below the horizon, tempo2's troposphere has poles, and segments of 300 s missed by 535 µs where those of 1,200 s missed by 53.
   So the finer attempts leave the troposphere out, and a simulated scan at the horizon folds where it was refused.
 - **Found on the way.** A scan of 840 s, with its margins, is exactly one step between segments, so tempo2's last segment could have no length. Such a request is made 2 s shorter.
-- **Cost.** A scan across a step of over about 1e-3 of a turn, as at a glitch or the edge of a `DMX` range, is refused where it was smoothed over.
+- **Cost.** A scan across a step of over about 1e-3 of a turn, as at a glitch or the edge of a `DMX` range, is refused where it was smoothed over. [Testing](../testing-the-fixes-of-ephemerides-and-formats.md) found the second common, and mended it.
 - **Tests.** `TestAPredictorFollowsTempo2AcrossTheBandAndTheScan`, `TestAPhaseThatNoPredictorFollowsIsRefused`, and `test_a_predictor_that_misses_is_made_finer_or_refused`.
