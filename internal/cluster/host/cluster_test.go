@@ -278,9 +278,9 @@ func (c *cluster) logs(node int) []string {
 }
 
 // dial returns a connection to a node's member.
-func (c *cluster) dial(node int) *grpc.ClientConn {
+func (c *cluster) dial(node int, more ...grpc.DialOption) *grpc.ClientConn {
 	tls := credentials.NewTLS(c.identity(c.view.Self(), 0).Client(trust.AnyNode))
-	return must(grpc.NewClient("passthrough:///"+c.listen(node), grpc.WithTransportCredentials(tls), grpc.WithNoProxy()))
+	return must(grpc.NewClient("passthrough:///"+c.listen(node), append(more, grpc.WithTransportCredentials(tls), grpc.WithNoProxy())...))
 }
 
 func (c *cluster) status(node int) (*pb.StatusResponse, error) {

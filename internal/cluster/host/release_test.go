@@ -5,7 +5,9 @@ import (
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/migration"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/recovery"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
 )
@@ -40,5 +42,17 @@ func TestANodeOfAnEarlierReleaseHasNoPartInARecovery(t *testing.T) {
 		if err := peers.Call(t.Context(), 0, rpc.Prefix+"catalog/"+name, request, nil); err == nil || !strings.Contains(err.Error(), "404") {
 			t.Errorf("%s gave %v", name, err)
 		}
+	}
+}
+
+// Release 0.4.0.dev1 knows the same migrations, but its nodes write copies without checksums, so neither takes the other's.
+func TestANodeOfTheReleaseBeforeChecksumsCannotJoin(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	c.write(1)
+	conn := c.dial(0, grpc.WithUserAgent("chirpdb/4-"+migration.Digest()))
+	defer conn.Close()
+	if _, err := pb.NewLeaseClient(conn).LeaseGrant(t.Context(), &pb.LeaseGrantRequest{TTL: 5}); err == nil || !strings.Contains(err.Error(), "another release") {
+		t.Errorf("got %v, want a refusal", err)
 	}
 }
