@@ -80,6 +80,9 @@ func (in *Ingester) Amend(ctx context.Context, caller api.Caller, r api.AmendReq
 	if r.FreqMHz == 0 && r.BWMHz == 0 && r.Rate == 0 && r.Start == "" && len(r.Header) == 0 {
 		return ref, errs.Invalid.Errorf("nothing is to change: give a frequency, a bandwidth, a sample rate, a start or header keys")
 	}
+	if r.Header, err = upperKeys(r.Header); err != nil {
+		return ref, err
+	}
 	changes := format.Overrides{FreqMHz: r.FreqMHz, BWMHz: r.BWMHz, Rate: r.Rate, Start: r.Start, Header: r.Header}
 	return in.describeAnew(ctx, caller, ref.Name, "amend", func(latest *version.Version) (*version.Record, error) {
 		switch {
