@@ -103,7 +103,9 @@ func (c *repeatCounter) walk(groups *placement.Groups, found upkeep.Owners) (byt
 						continue
 					}
 					g, err := placement.ParseGroup(other.Label.Group)
-					if cmp.Or(unlabelled, err) != nil {
+					if err != nil && version.IsNote(other.Name) { // one that is not listed has no label for as long as its ingest stays open
+						continue
+					} else if cmp.Or(unlabelled, err) != nil {
 						return nil, false
 					}
 					counted = counted || !found[other.Name.Owner] || cmp.Or(g.Further.Len()-own.Further.Len(), cmp.Compare(other.Name.Owner, owner)) > 0

@@ -25,7 +25,7 @@ func (s *Store) Salvage(ctx context.Context, class segment.Class, p Piece, data 
 	for role := 0; p.Stripe != nil && role < len(p.Stripe.Members); role++ {
 		if file := p.Stripe.File(role); role != p.Role {
 			file.Copies = slices.DeleteFunc(slices.Clone(p.Stripe.Elsewhere), func(c Copy) bool { return c.File.First() != file.Copies[0].File.First() })
-			if filler := p.Stripe.isFiller(role); filler || len(file.Copies) > 0 {
+			if filler := p.Stripe.isFiller(role); filler || len(file.Copies) > 0 || file.Size < p.Size { // even a lost file is zeros past its end
 				files = append(files, remnant{Piece: file, filler: filler, proven: filler})
 			}
 		}

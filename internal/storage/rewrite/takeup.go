@@ -45,9 +45,10 @@ func (rw *Rewriter) takeUpRows(ctx context.Context, v *version.Version) error {
 
 // takeUpFullest does that for all that v lists, from the manifest that has the most of its rows. It also reports whether v lacks anything.
 func (rw *Rewriter) takeUpFullest(ctx context.Context, v *version.Version) (lacks bool, _ error) {
-	if lost, err := rw.versions.LostPage(ctx, v.All(), v.Groups); err != nil && !errors.Is(err, replica.ErrNoCopy) {
+	lostPage, err := rw.versions.LostPage(ctx, v.All(), v.Groups)
+	if err != nil && !errors.Is(err, replica.ErrNoCopy) {
 		return false, err
-	} else if lost == nil && rw.env.IsInReach(ctx, v) {
+	} else if lostPage == nil && rw.env.IsInReach(ctx, v) {
 		return false, nil
 	}
 	hidden, early := rw.lostFound.StripesMayBeHidden(ctx) // before the search, which it vouches for
@@ -67,7 +68,7 @@ func (rw *Rewriter) takeUpFullest(ctx context.Context, v *version.Version) (lack
 		case unread != nil || !ok:
 		case rows == 0 && (v.Seal != nil || !code.IsCopies()):
 			return true, rw.replaceWith(ctx, v, src, nil)
-		case rows < least:
+		case rows < least || rows == least && best == nil && lostPage != nil: // even if every piece is damaged, only a list of them lets their pages be saved
 			best, lost, least = src, lacking, rows
 		}
 	}
