@@ -7,3 +7,9 @@
 - **Wrong guesses, and paths not taken.** Giving old clients definition 2 would bring back its wrong answers, and leave other users' profiles mistimed.
 - **Cost.** 0.3.0's command can't plot such a profile either. Its Python package can't be told from a plain HTTPS program, so is still served.
 - **Test.** `TestOnlyAnOlderCommandIsRefusedWhatItWouldGetWrong`.
+
+## Since 0.4.0
+
+That special case and its test are gone, because [every older command is refused](label-drop-took-an-unexported-result.md). The tester's script stops at its fold, and can't tell.
+A model tester who wrote neither fix agrees that the promise is kept as strictly. With the profile folded by the present command, all four earlier commands were refused its export as `.ar` and `.npy`,
+even as their first call through `--via`, and left no file. `TestARequestIsUnderstoodWholeOrRefused` holds the refusal.

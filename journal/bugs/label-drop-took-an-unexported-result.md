@@ -9,3 +9,8 @@
 - **An ingest that is under way** may still send its batches and close. Refusing those would end a live recording that had outlasted the upgrade's restart.
 - **Earlier Python packages** are served. They send nothing that a plain program with `http.client` might not, and none of the special cases was for them. From 0.4.0 on they name their release.
 - **The tester's script** can't pass, since it stops when the old export is refused. `TestARequestIsUnderstoodWholeOrRefused` shows the refusal.
+
+## A second opinion
+
+A model tester who wrote none of the fix agrees that the promise is kept as strictly. Against upgraded nodes, `export --label` from 0.4.0.dev0 and 0.4.0.dev1 exits with 1, names the remedy and writes no file.
+Earlier commands have no such option. So no export can seem whole when it is not. The present command wrote both results, and Python's `drop_label` took just those two.
