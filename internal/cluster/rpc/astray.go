@@ -96,7 +96,7 @@ func (to *peer) findAstray(calls map[string]*call) {
 	}
 	var lost []*call
 	for _, id := range disowned {
-		if c := calls[id]; c != nil && c.disowned.Add(1) >= 2 && !c.settled.Swap(true) {
+		if c := calls[id]; c != nil && !c.queued.Load() && c.disowned.Add(1) >= 2 && !c.settled.Swap(true) {
 			lost = append(lost, c)
 		}
 	}

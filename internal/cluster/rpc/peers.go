@@ -198,7 +198,7 @@ func (p *Peers) do(ctx context.Context, via http.RoundTripper, node int, method,
 	to := p.peer(node)
 	whole, began := ctx, monotonic.Now()
 	ctx, c, done := to.watched(whole)
-	response, err := to.sendOrLend(ctx, via, c.id, method, path, body)
+	response, err := to.sendOrLend(to.queueing(ctx, via, c, method), via, c.id, method, path, body)
 	if c.settled.Swap(true) { // it was found to be astray
 		if done(); err == nil {
 			response.Body.Close()

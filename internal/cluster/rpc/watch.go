@@ -40,6 +40,7 @@ type peer struct {
 	node      int
 	transport *http.Transport // for Do
 	line      *line           // for Call
+	turns     turns           // to add a connection to transport
 	heard     atomic.Bool
 	suspect   atomic.Bool
 	process   atomic.Int64 // 0 unless this node can read its memory
@@ -83,10 +84,12 @@ type call struct {
 	// settled is set by whichever comes first: the reply, or the finding that it never will.
 	settled  atomic.Bool
 	disowned atomic.Int32
+	// queued says that it is waiting for a connection of its own.
+	queued atomic.Bool
 }
 
 func newPeer(from *Peers, node int) *peer {
-	to := &peer{from: from, node: node}
+	to := &peer{from: from, node: node, turns: newTurns()}
 	to.mu.calls = map[*call]struct{}{}
 	connect := func(ctx context.Context, _, addr string) (net.Conn, error) {
 		conn, err := from.connect(ctx, addr, to)
@@ -97,7 +100,7 @@ func newPeer(from *Peers, node int) *peer {
 	}
 	to.line = newLine(connect)
 	to.transport = &http.Transport{
-		DialTLSContext:      connect,
+		DialTLSContext:      to.inTurn(connect),
 		MaxIdleConnsPerHost: 64,
 		IdleConnTimeout:     IdleTimeout,
 		DisableCompression:  true,
