@@ -48,20 +48,28 @@ func (d *detours) take(size int64) bool {
 func (s *Store) fetchSealed(ctx context.Context, class segment.Class, p *Piece, sel selection, parts [][]byte) error {
 	s.detours.earn(totalLen(parts))
 	near := slices.DeleteFunc(slices.Clone(p.Copies), func(c Copy) bool { return !s.Serves(c) })
-	giveUp := func() bool {
-		return !slices.ContainsFunc(near, s.Serves) || class != segment.Background && s.decodesQuickly(p) && s.detours.take(p.Size)
-	}
+	giveUp := func() bool { return s.turnsToDecoding(class, p, near) }
 	plain := errSlow
 	if slices.ContainsFunc(near, s.isQuick) || !giveUp() {
 		if parts, plain = s.fetchCopies(ctx, class, near, sel, parts, detour{open: giveUp}); plain == nil || ctx.Err() != nil {
 			return plain
 		}
 	}
+	return s.fetchAround(ctx, class, p, sel, parts, plain, len(near) < len(p.Copies))
+}
+
+// turnsToDecoding reports whether to give up on a sealed piece's slow copies, and if so charges the allowance.
+func (s *Store) turnsToDecoding(class segment.Class, p *Piece, copies []Copy) bool {
+	return !slices.ContainsFunc(copies, s.Serves) || class != segment.Background && s.decodesQuickly(p) && s.detours.take(p.Size)
+}
+
+// fetchAround is the rest of fetchSealed, once the copies have given the error plain. Some may have been left unasked.
+func (s *Store) fetchAround(ctx context.Context, class segment.Class, p *Piece, sel selection, parts [][]byte, plain error, unasked bool) error {
 	parts, coded := s.fetchDecoded(ctx, class, p, sel, parts)
 	if coded == nil || ctx.Err() != nil {
 		return coded
 	}
-	if len(near) < len(p.Copies) || errors.Is(plain, errSlow) {
+	if unasked || errors.Is(plain, errSlow) {
 		if parts, plain = s.fetchCopies(ctx, class, p.Copies, sel, parts, detour{}); !errors.Is(plain, ErrNoCopy) {
 			return plain
 		}

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
@@ -15,15 +13,11 @@ import (
 )
 
 const (
-	// readWidth is how many pieces one Read has in flight.
+	// readWidth is how many requests one Read has in flight.
 	readWidth = 16
 	// maxRuns is roughly the most runs in one request, whose bookkeeping would
 	// otherwise outweigh the samples of a finely strided box.
 	maxRuns = 1 << 15
-	// A short range of a strided result takes a sliver from each of its pieces.
-	// Slivers on one node share requests.
-	maxSliver       = 64 << 10
-	sliversTogether = 32
 )
 
 // reading is a call of ReadBox.
@@ -40,14 +34,8 @@ type reading struct {
 // how many those are. A recording's gaps read as zero. The pieces must be in order of their first samples.
 func (s *Store) ReadBox(ctx context.Context, class segment.Class, ref signal.Ref, coding signal.Coding, pieces []Piece, box signal.Box, dst []byte) (found int64, err error) {
 	r := &reading{s, class, ref, coding, box, dst}
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(readWidth)
-	slivers := map[int][]sliver{} // by node
-	send := func(node int) {
-		some := slivers[node]
-		delete(slivers, node)
-		group.Go(func() error { return r.readSlivers(ctx, some) })
-	}
+	var whole []*Piece
+	var slivers []*sliver
 	for i := range pieces {
 		p := &pieces[i]
 		if p.Box.From >= box.To {
@@ -61,21 +49,12 @@ func (s *Store) ReadBox(ctx context.Context, class segment.Class, ref signal.Ref
 			continue
 		}
 		if !r.coding.IsPlain() || len(p.Gaps) > 0 || r.coding.Bytes(n) > maxSliver || box.Stride > 0 {
-			group.Go(func() error { return r.readPiece(ctx, p) })
-			continue
-		}
-		from, cached := r.cachedCopy(ctx, p)
-		if cached == nil {
-			from = r.byPromise(ctx, p.Copies)[0]
-		}
-		if slivers[from.Node] = append(slivers[from.Node], sliver{p, from, cached}); len(slivers[from.Node]) == sliversTogether {
-			send(from.Node)
+			whole = append(whole, p)
+		} else {
+			slivers = append(slivers, r.newSliver(ctx, p))
 		}
 	}
-	for node := range slivers {
-		send(node)
-	}
-	return found, group.Wait()
+	return found, r.readInRounds(ctx, whole, slivers)
 }
 
 // UnavailableRows explains that a piece can't be read.
@@ -102,8 +81,11 @@ func (e *RowsError) Box() signal.Box { return e.box }
 
 func (e *RowsError) Unwrap() error { return e.cause }
 
+// fetcher fills parts with a selection of a piece.
+type fetcher func(ctx context.Context, class segment.Class, p *Piece, sel selection, parts [][]byte) error
+
 // readPiece fills the part of dst that p holds.
-func (r *reading) readPiece(ctx context.Context, p *Piece) error {
+func (r *reading) readPiece(ctx context.Context, p *Piece, fetch fetcher) error {
 	box, dst := r.box, r.dst
 	first, end := box.SharedStreams(p.Box)
 	from, to := max(box.From, p.Box.From), min(box.To, p.Box.To)
@@ -114,7 +96,7 @@ func (r *reading) readPiece(ctx context.Context, p *Piece) error {
 		}
 	}
 	for ; from < to; from += window {
-		err := r.readRuns(ctx, p, r.selection(p, from, from+window))
+		err := r.readRuns(ctx, p, r.selection(p, from, from+window), fetch)
 		if errors.Is(err, ErrNoCopy) {
 			return UnavailableRows(r.ref, *p, err)
 		} else if err != nil {
@@ -134,7 +116,7 @@ func (r *reading) selection(p *Piece, from, to int64) selection {
 	return selection{p.Box, p.Size, r.coding.SampleBits(), packed.FormOf(r.coding, p.Box, p.Size), r.box, from, to}
 }
 
-func (r *reading) readRuns(ctx context.Context, p *Piece, sel selection) error {
+func (r *reading) readRuns(ctx context.Context, p *Piece, sel selection, fetch fetcher) error {
 	release, err := reserveRuns(ctx, r.askedRuns, r.class, sel.mostRuns())
 	if err != nil {
 		return err
@@ -145,7 +127,7 @@ func (r *reading) readRuns(ctx context.Context, p *Piece, sel selection) error {
 	if len(in.runs) == 0 {
 		return nil
 	}
-	if err := r.fetchThrough(ctx, r.class, p, sel, in.parts); err != nil {
+	if err := fetch(ctx, r.class, p, sel, in.parts); err != nil {
 		return err
 	}
 	r.decode(in)
@@ -198,54 +180,4 @@ func (r *reading) decode(in arrival) {
 func (r *reading) place(run run) []byte {
 	size := r.coding.Plain().Bytes(1)
 	return r.dst[run.to*size:][:run.samples*size]
-}
-
-// sliver is a piece of which little is wanted, and the copy to ask first.
-type sliver struct {
-	*Piece
-	from   Copy
-	cached *Piece // see getRequest
-}
-
-// readSlivers reads gapless slivers from one node in one request. If that
-// fails or is slow, each is read on its own, with its other copy to turn to.
-func (r *reading) readSlivers(ctx context.Context, slivers []sliver) error {
-	if r.readTogether(ctx, slivers) == nil {
-		return nil
-	}
-	group, ctx := errgroup.WithContext(ctx)
-	for _, p := range slivers {
-		group.Go(func() error { return r.readPiece(ctx, p.Piece) })
-	}
-	return group.Wait()
-}
-
-func (r *reading) readTogether(ctx context.Context, slivers []sliver) error {
-	var runs int64
-	for _, p := range slivers {
-		runs += r.selection(p.Piece, r.box.From, r.box.To).mostRuns()
-	}
-	release, err := reserveRuns(ctx, r.askedRuns, r.class, runs)
-	if err != nil {
-		return err
-	}
-	defer release()
-	var requests []getRequest
-	var parts [][]byte
-	arrivals := make([]arrival, len(slivers))
-	for i, p := range slivers {
-		in := r.newArrival(r.selection(p.Piece, r.box.From, r.box.To))
-		defer in.stored.Release()
-		arrivals[i], parts = in, append(parts, in.parts...)
-		requests = append(requests, getRequest{selection: in.selection, Copy: p.from, Class: r.class, Left: totalLen(in.parts), Cached: p.cached})
-	}
-	attempt, cancel := context.WithTimeout(ctx, r.reads.timeout(totalLen(parts), leastReadTimeout))
-	defer cancel()
-	if _, err := r.get(attempt, parts, requests...); err != nil {
-		return err
-	}
-	for _, in := range arrivals {
-		r.decode(in)
-	}
-	return nil
 }
