@@ -12,5 +12,5 @@
 | Write `.dada` at 2 bits | It can't hold a gap or other levels, and programs that read today's floats would break |
 | Mark floats with a header key | The key would outlive a user's change to the samples, and jobs would then rescale values that are no levels |
 
-- **What is left.** A program that squares the values which it reads, and SQL's `power()` and `stats()`, still see the fixed levels. A cut-out that was stored before can't be mended, since dedispersion has mixed its samples.
+- **What is left.** A program that squares the values which it reads still sees the fixed levels. A cut-out that was stored before can't be mended, since dedispersion has mixed its samples.
 - **Tests.** `test_two_bits.py` gives noise a burst of nine times its power, and measures that in each product.

@@ -79,3 +79,11 @@ def test_changed_samples_are_not_rounded_to_two_bits(db, recording, name, tmp_pa
     np.load(tmp_path / "changed.npy", mmap_mode="r+")[7] = 2
     with pytest.raises(chirpdb.Error, match="none of the 2-bit levels"):
         db.ingest_files(f"{name}.file", tmp_path / "changed.npy")
+
+
+def test_sql_sums_keep_the_fluence(db, recording):
+    powers = np.array([row["power"] for row in db.sql("SELECT power FROM power('two_bits', 0.001)")])
+    assert powers[31:34].mean() / powers[:30].mean() == pytest.approx(RISE, rel=0.12)
+    streams = db.sql("SELECT power FROM stats('two_bits', 31000, 3000)")
+    assert sum(row["power"] for row in streams) == pytest.approx(powers[31:34].mean(), rel=1e-6)
+    assert {row["re"] for row in db.sql("SELECT re FROM samples('two_bits', 31000, 100)")} <= set(LEVELS.tolist())

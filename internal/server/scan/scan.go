@@ -22,6 +22,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/priority"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/detect"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/read"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/store"
 )
@@ -160,6 +161,7 @@ func reduce[T plain](ctx context.Context, snap *read.Snapshot, t task) ([]float6
 		defer room.Release()
 		weights = signal.As[float32](room.Bytes)
 	}
+	readPower := detect.ReaderOfPower(snap.Read, snap.Meta)
 	for part := range snap.Parts(t.Box, readBytes) {
 		if weights != nil {
 			if err := snap.ReadWeights(ctx, part, weights); err != nil {
@@ -167,7 +169,7 @@ func reduce[T plain](ctx context.Context, snap *read.Snapshot, t task) ([]float6
 			}
 		}
 		data := buffer.Bytes[:snap.BoxBytes(part)]
-		if err := snap.Read(ctx, part, data); err != nil {
+		if err := readPower(ctx, part, data); err != nil {
 			return nil, err
 		}
 		values := signal.As[T](data)
