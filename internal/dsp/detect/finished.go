@@ -30,6 +30,14 @@ func (f finished) weightsOf(channel int64, samples span) []float32 {
 	return f.weights[(channel-f.channels.from)*f.samples.len()+samples.from-f.samples.from:][:samples.len()]
 }
 
+func (f finished) totalWeight() float32 {
+	var sum float64
+	for _, w := range f.weights {
+		sum += float64(w)
+	}
+	return float32(sum)
+}
+
 // clearValue sets every product of one sample of a channel, and its weight, to 0.
 func (f finished) clearValue(channel, sample int64) {
 	row, n, products := channel-f.channels.from, f.samples.len(), int64(len(f.values)/len(f.weights))

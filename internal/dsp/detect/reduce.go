@@ -1,7 +1,6 @@
 package detect
 
 import (
-	"cmp"
 	"context"
 	"iter"
 
@@ -90,7 +89,7 @@ func store(ctx context.Context, env flow.Env, r *recipe.Recipe, result int, box 
 		products := r.Results[result].Detection.Products
 		m := finished{span{int64(box.Stream / products), int64((box.Stream + box.Streams) / products)}, span{box.From, box.To}, out[:values], out[values:]}
 		whole, first := r.Whole()
-		if err := cmp.Or(clearImbalanced(ctx, whole, first+result, m), clearLeaky(ctx, whole, first+result, m)); err != nil {
+		if err := clearUntrusted(ctx, whole, first+result, m); err != nil {
 			return err
 		}
 		stored, weights := lowered(r.Results[result].Meta.WeightsOf(box), out[values:])

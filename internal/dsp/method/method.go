@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/detect"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/method/fine"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/method/subbands"
@@ -55,7 +56,7 @@ func (m *Method) Program(r *recipe.Recipe, shape flow.Shape) (flow.Program, erro
 		if err != nil {
 			return nil, err
 		}
-		return proof.WithAmplitudes(view.Silenced(program, r), r), nil
+		return detect.CountingCleared(proof.WithAmplitudes(view.Silenced(program, r), r), r), nil
 	})
 }
 

@@ -117,12 +117,16 @@ type LeftOut struct {
 	Steady float64 `json:"steady"`
 	Bursts float64 `json:"bursts"`
 	// Warning is set if what --sk took looks like a pulsar, or may have been a pulse that a search wanted.
+	// It is also set if much valid data has no weight because of the gaps beside it.
 	Warning string `json:"warning,omitempty"`
 }
 
 func (l LeftOut) String() string {
 	text := fmt.Sprintf("%.3g%% of the input: %.3g%% as listed, %.3g%% as impulses, %.3g%% as steady tones and %.3g%% as bursts",
 		100*l.Share, 100*l.Listed, 100*l.Impulses, 100*l.Steady, 100*l.Bursts)
+	if l.Share == 0 && l.Warning != "" {
+		text = "no interference"
+	}
 	if l.Warning != "" {
 		text += ". Warning: " + l.Warning
 	}

@@ -35,7 +35,11 @@ func (d *driver) commit(ctx context.Context, gather gatherer) error {
 	job.LeftOut, job.Unlisted = results[0].Made.LeftOut, results[0].Made.Unlisted
 	order := d.record.listing(d.problem.Recipe)
 	for listed := 0; listed < len(results) && job.LeftOut != nil; listed++ {
-		job.Results[listed].LeftOutShare = results[order[listed]].Made.LeftOut.Share
+		own := results[order[listed]].Made.LeftOut
+		if job.Results[listed].LeftOutShare = own.Share; job.LeftOut.Warning == "" && own.Warning != "" {
+			job.LeftOut = new(*job.LeftOut)
+			job.LeftOut.Warning = "in " + job.Results[listed].Signal + ", " + own.Warning
+		}
 	}
 	stopClock := func() {
 		job.Seconds, job.CommitSeconds = time.Since(d.submitted).Seconds(), time.Since(began).Seconds()
