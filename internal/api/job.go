@@ -73,7 +73,7 @@ type Job struct {
 	TransformLength int64       `json:"transform_length"`
 	// InputSamples is how many of each stream's the job takes, if it was asked for those so far.
 	InputSamples int64 `json:"input_samples,omitempty"`
-	// LeftOut is set by the commit, if the request asks to leave out interference, or if much is cleared beside gaps.
+	// LeftOut is set by the commit, if the request asks to leave out interference, or if there is a warning of other losses.
 	// It is the first result's, with another's warning if that has none.
 	LeftOut *recipe.LeftOut `json:"left_out,omitempty"`
 	// Unlisted is set by the commit of a search for pulses.

@@ -38,7 +38,7 @@ type Provenance struct {
 	// Tolerance is that of voltages stored at 16 or 8 bits. Other results have their definition's, and state none.
 	Tolerance float64 `json:"tolerance,omitempty"`
 
-	// LeftOut is nil unless the request asks to leave out interference, or the job cleared much beside gaps.
+	// LeftOut is nil unless the request asks to leave out interference, or the job warns of other losses.
 	LeftOut *recipe.LeftOut `json:"left_out,omitempty"`
 	// Unlisted is nil unless the version is a table of pulses.
 	Unlisted *recipe.Unlisted `json:"unlisted,omitempty"`

@@ -1,7 +1,8 @@
-"""A job says so if gaps cost it much more than themselves."""
+"""What gaps that recur cost a fold."""
 
 import warnings
 
+import numpy as np
 import pytest
 
 SAMPLES, PERIOD = 1 << 17, 512
@@ -23,3 +24,15 @@ def test_a_fold_that_is_mostly_cleared_warns(cluster, db, noise, name, method):
     assert cluster.run("info", result.ref)["made_by"]["left_out"]["warning"] == str(said[0].message)
     with warnings.catch_warnings(action="error"):
         db.dedisperse(name, 126.3, channels=32, zap_time=blanks(7919), method=method, **FOLD)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Weights know nothing of a real response's echoes")
+def test_noise_folds_flat_through_a_response_with_echoes(db, noise, name):
+    period = 4096
+    db.ingest(name, noise(8 * SAMPLES), freq_mhz=400, bw_mhz=1)
+    ripple = 1 + 0.9 * np.cos(2 * np.pi * 512 * np.fft.fftfreq(8 * SAMPLES))
+    response = db.ingest(f"{name}.ripple", ripple, kind="spectrum")
+    lost = [(start / 1e6, (start + 1024) / 1e6) for start in range(0, 8 * SAMPLES, period)]
+    result = db.filter(name, response, dm=0, zap_time=lost, output="profile", period=period / 1e6, bins=16).result
+    values = result[:][result.weights[:] > 0]
+    assert values.min() > 0.97 * values.max()

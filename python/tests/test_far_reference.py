@@ -1,6 +1,7 @@
 """A reference frequency outside the band moves a result's start, and every export keeps a burst's time."""
 
 import struct
+import warnings
 from datetime import datetime
 
 import numpy as np
@@ -36,3 +37,20 @@ def test_a_burst_keeps_its_time(cluster, db, noise, name, tmp_path, reference):
     start = (struct.unpack_from("<d", header, header.index(b"tstart") + 6)[0] - 60370) * 86400
     brightest = np.frombuffer(values, "<f4").reshape(-1, 4).sum(axis=1).argmax()
     assert start + brightest * 4e-6 == pytest.approx(arrival, abs=5e-6)
+
+
+def test_a_range_that_loses_much_to_its_reference_warns(db, noise, name):
+    db.ingest(name, noise(SAMPLES), freq_mhz=1400, bw_mhz=1)
+    with pytest.warns(UserWarning, match="lack up to 65% of the input"):
+        assert len(db.dedisperse(name, "0:5:5", reference=1e9).results[0]) == pytest.approx(0.35 * SAMPLES, rel=0.02)
+    with warnings.catch_warnings(action="error"):
+        assert min(map(len, db.dedisperse(name, [0, 5], reference=1e9).results)) > 0.99 * SAMPLES
+        db.dedisperse(name, "0:100:50")
+        db.dedisperse(name, "100:100.5:0.5", reference=1e9)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A range keeps only the times that all its DMs have")
+@pytest.mark.filterwarnings("ignore:results lack")
+def test_a_range_loses_nothing_to_its_reference(db, noise, name):
+    db.ingest(name, noise(SAMPLES), freq_mhz=1400, bw_mhz=1)
+    assert min(map(len, db.dedisperse(name, "0:5:5", reference=1e9).results)) > 0.99 * SAMPLES

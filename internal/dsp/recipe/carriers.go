@@ -25,7 +25,7 @@ func (r *Recipe) RefusesDrowningCarriers() bool { return r.searchesWideSamples()
 
 // Drowning returns the error of such a job, given the MHz between which the carrier lies.
 func Drowning(low, high float64) error {
-	return errs.Invalid.Errorf("a carrier between %.6f and %.6f MHz has over %.0f times the power of its recorded channel's noise, so its rounding would take the search past its tolerance: leave it out with --zap-band %.6[1]f:%.6[2]f or --sk, and --zap-by filter",
+	return errs.Invalid.Errorf("a carrier between %.6f and %.6f MHz has over %.0f times the power of its recorded channel's noise, so its rounding would take the search past its tolerance: leave it out with --zap-band %.6[1]f:%.6[2]f or --sk, and --zap-by filter; if that is the signal, and over half of the channel is empty, give the filled part as --band",
 		low, high, DrowningCarrier)
 }
 

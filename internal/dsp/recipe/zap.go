@@ -117,7 +117,7 @@ type LeftOut struct {
 	Steady float64 `json:"steady"`
 	Bursts float64 `json:"bursts"`
 	// Warning is set if what --sk took looks like a pulsar, or may have been a pulse that a search wanted.
-	// It is also set if much valid data has no weight because of the gaps beside it.
+	// It is also set if much valid data is lost beside gaps, or to the time axis that a range of DMs shares.
 	Warning string `json:"warning,omitempty"`
 }
 

@@ -1,7 +1,6 @@
 package service
 
 import (
-	"cmp"
 	"strings"
 
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/detect"
@@ -21,12 +20,22 @@ func (d *driver) check(whole flow.Program, proofs [][]flow.Proof, results []vers
 		results[i].Made.LeftOut = &leftOut
 	}
 	for i, warning := range detect.ClearedWarnings(d.problem.Recipe, proofs) {
-		for j := range results { // either all have a report, or none
-			results[j].Made.LeftOut = cmp.Or(results[j].Made.LeftOut, &recipe.LeftOut{})
+		warn(results, i, warning)
+	}
+	if warning := d.problem.Recipe.AxisWarning(); warning != "" {
+		for i := range results {
+			warn(results, i, warning)
 		}
-		l := results[i].Made.LeftOut
-		l.Warning = strings.TrimPrefix(l.Warning+"; "+warning, "; ")
 	}
 	results[0].Made.Unlisted, err = search.Report(d.problem.Recipe, proofs)
 	return err
+}
+
+// warn adds to a result's warning. Either all of a job's results say what was left out, or none does.
+func warn(results []version.Result, i int, warning string) {
+	for j := 0; j < len(results) && results[j].Made.LeftOut == nil; j++ {
+		results[j].Made.LeftOut = &recipe.LeftOut{}
+	}
+	l := results[i].Made.LeftOut
+	l.Warning = strings.TrimPrefix(l.Warning+"; "+warning, "; ")
 }
