@@ -87,3 +87,12 @@ def test_sql_sums_keep_the_fluence(db, recording):
     streams = db.sql("SELECT power FROM stats('two_bits', 31000, 3000)")
     assert sum(row["power"] for row in streams) == pytest.approx(powers[31:34].mean(), rel=1e-6)
     assert {row["re"] for row in db.sql("SELECT re FROM samples('two_bits', 31000, 100)")} <= set(LEVELS.tolist())
+
+
+def test_zeros_outside_a_files_gaps_do_not_become_a_level(db, recording, name, tmp_path):
+    samples = np.array(recording[:])
+    samples[101:203, 0, 1] = 0
+    db.export(db.ingest(name, samples, like=recording), tmp_path / "zeroed.npy")
+    np.load(tmp_path / "zeroed.npy", mmap_mode="r+")[150:160, 0, 0] = 0
+    with pytest.raises(chirpdb.Error, match="none of the 2-bit levels"):
+        db.ingest_files(f"{name}.file", tmp_path / "zeroed.npy")

@@ -245,7 +245,7 @@ func (n *npyReader) fill(b *batch) error {
 		n.release(n.headerSize + b.from*n.stepBytes())
 		read := n.readCoded
 		if n.levels != nil {
-			read = n.readTwoBits
+			read = func(dst []byte, offset int64) error { return n.readTwoBits(dst, offset, b.gaps) }
 		}
 		if err := byChannel(*n.meta).fill(b, 0, b.to, read); err != nil || b.to < n.length {
 			return err
@@ -285,8 +285,8 @@ func (n *npyReader) readCoded(dst []byte, offset int64) error {
 	return nil
 }
 
-// readTwoBits is readCoded for floats that stand for 2-bit codes. Zeros lie in gaps, where any code will do.
-func (n *npyReader) readTwoBits(dst []byte, offset int64) error {
+// readTwoBits is readCoded for floats that stand for 2-bit codes. Zeros must lie in some gaps, where any code will do.
+func (n *npyReader) readTwoBits(dst []byte, offset int64, gaps []signal.Gap) error {
 	const inByte = 4
 	all := n.length * n.coding.Values() * int64(n.meta.Streams())
 	floats := memory.Get(4 * int(min(inByte*int64(len(dst)), all-inByte*offset)))
@@ -294,13 +294,25 @@ func (n *npyReader) readTwoBits(dst []byte, offset int64) error {
 	if err := n.readCoded(floats.Bytes, 4*inByte*offset); err != nil {
 		return err
 	}
+	values, first, parts := signal.As[float32](floats.Bytes), inByte*offset, n.coding.Values()
+	step, end := parts*int64(n.meta.Streams()), first+int64(len(values))
+	for _, g := range gaps {
+		for sample := max(g.From, first/step); sample < min(g.To, end/step+1); sample++ {
+			from := sample*step + int64(g.Stream)*parts
+			for at := max(from, first); at < min(from+int64(g.Streams)*parts, end); at++ {
+				values[at-first] = cmp.Or(values[at-first], n.levels[0])
+			}
+		}
+	}
 	clear(dst)
-	for i, v := range signal.As[float32](floats.Bytes) {
+	for i, v := range values {
 		code := slices.Index(n.levels, v)
-		if code < 0 && (v != 0 || len(n.gaps) == 0 && !n.pipe) {
+		if code < 0 && v == 0 && n.pipe {
+			return n.errorf("the array has zeros among its 2-bit levels, and any gaps are listed after it, too late for a pipe; name the file")
+		} else if code < 0 {
 			return n.errorf("the array has the value %g, which is none of the 2-bit levels that it was exported with; if you changed it, save it with numpy.save", v)
 		}
-		dst[i/inByte] |= byte(max(code, 0)) << (i % inByte * 2)
+		dst[i/inByte] |= byte(code) << (i % inByte * 2)
 	}
 	return nil
 }
