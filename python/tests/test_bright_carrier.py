@@ -28,3 +28,17 @@ def test_a_mostly_empty_channel_is_refused_with_a_remedy_that_works(cluster, db,
     with pytest.raises(chirpdb.Invalid, match="give the filled part as --band"):
         db.search(name, "0:3:1")
     cluster.run("verify", db.search(name, "0:3:1", band=(399.8, 400.2), output="series").result.ref)
+
+
+def test_a_carrier_outside_the_band_widens_no_listed_time_twice(cluster, db, noise, name):
+    samples = 1 << 18
+    carrier = np.exp(2j * np.pi * 0.4 * np.arange(samples))
+    shares = []
+    for listed in "0.1:0.101", "0.1:0.101,0.2:0.201":
+        signal = db.ingest(f"{name}.{len(shares)}", noise(samples) + 1000 * carrier, freq_mhz=400, bw_mhz=1)
+        job = db.search(signal, "0:3:1", band=(399.75, 400.25), zap_time=listed, output="series")
+        cluster.run("verify", job.result.ref)
+        shares.append(job.info["left_out"]["share"])
+    assert (shares[1] - shares[0]) * samples / 2 <= 500 + 2 * (
+        512 + 256
+    )  # the time, and two blocks and a part on each side

@@ -52,6 +52,8 @@ type Zap struct {
 	// Times and Bands are those that were listed, in order and apart. They are in the Input's samples, and in MHz.
 	Times []Range[int64]
 	Bands []Range[float64]
+	// Breaks is Times without what a narrowed band adds for its ringing.
+	Breaks []Range[int64]
 	// Silenced has the listed times in stored samples. They are read as zeros, so no filter can spread what they hold.
 	Silenced []Range[int64]
 	// Gapped says that the stored signal has gaps.
@@ -237,11 +239,14 @@ func (r *Recipe) listTimes() error {
 		if from, to := sample(s.From, -ringing), sample(s.To, ringing); from < to && s.To > 0 && s.From < stored.Seconds() {
 			r.Zap.Times = append(r.Zap.Times, Range[int64]{from, to})
 		}
+		if from, to := sample(s.From, -float64(r.spoilt())), sample(s.To, float64(r.spoilt())); from < to {
+			r.Zap.Breaks = append(r.Zap.Breaks, Range[int64]{from, to})
+		}
 		if from, to := storedSample(s.From), storedSample(s.To); from < to && r.Args.Definition >= strictDefinition {
 			r.Zap.Silenced = append(r.Zap.Silenced, Range[int64]{from, to})
 		}
 	}
-	r.Zap.Times, r.Zap.Silenced = Joined(r.Zap.Times, 0), Joined(r.Zap.Silenced, 0)
+	r.Zap.Times, r.Zap.Breaks, r.Zap.Silenced = Joined(r.Zap.Times, 0), Joined(r.Zap.Breaks, 0), Joined(r.Zap.Silenced, 0)
 	return err
 }
 

@@ -192,7 +192,7 @@ func (j *job) guardFromOutside(ctx context.Context, e *examined, cell int64, gap
 		}
 	}
 	var times []stretch
-	for _, t := range r.Zap.Times {
+	for _, t := range r.Zap.Breaks {
 		times = append(times, stretch{t.From, t.To})
 	}
 	e.blanks = append(e.blanks, j.guards(stretch{from, to}, blocks, gaps, times)...)

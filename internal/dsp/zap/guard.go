@@ -99,18 +99,18 @@ func (c *cell) guardsOf(r *recipe.Recipe, rings ringing) []span {
 	if r.DropsFrames() && r.ZeroesBlanks() { // no filter has taken the carrier out of them
 		blanks = c.within(c.blanks)
 	}
-	return c.besideBreaks(r, r.GuardBlocks(rings.grade), rings.harmless, blanks)
+	return c.besideBreaks(r, r.GuardBlocks(rings.grade), rings.harmless, r.Zap.Times, blanks)
 }
 
 // besideBreaks returns the times of a cell that are within so many blocks of an end, a listed time, a gap of over some length, or some others.
-func (c *cell) besideBreaks(r *recipe.Recipe, blocks int64, harmless float64, others []span) (guards []span) {
+func (c *cell) besideBreaks(r *recipe.Recipe, blocks int64, harmless float64, listed, others []span) (guards []span) {
 	block := r.Zap.Block
 	if blocks == 0 {
 		return nil
 	}
 	near := span{From: c.From - blocks*block, To: c.To + (blocks+1)*block}
 	ends, shared := c.gapsNear(near, harmless) // within a gap of one polarisation, the other is good but at the ends
-	breaks := slices.Concat(ends, shared, others, recipe.Meeting(r.Zap.Times, near.From, near.To), []span{{From: -1}, {From: r.Input.Samples, To: r.Input.Samples + 1}})
+	breaks := slices.Concat(ends, shared, others, recipe.Meeting(listed, near.From, near.To), []span{{From: -1}, {From: r.Input.Samples, To: r.Input.Samples + 1}})
 	for _, g := range breaks {
 		guards = append(guards, span{From: (max(g.From, 0)/block - blocks) * block, To: (fft.CeilDiv(g.To, block) + blocks) * block})
 	}

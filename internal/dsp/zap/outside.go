@@ -10,7 +10,7 @@ import (
 // guardFromOutside blanks the blocks beside the breaks in a part of a channel, if a carrier outside that part rings into it there.
 func (w *surveyor) guardFromOutside(c *cell) error {
 	r := w.recipe
-	if !r.GuardsNarrowedBand() || len(c.besideBreaks(r, recipe.LoudestCarrier, 0, nil)) == 0 {
+	if !r.GuardsNarrowedBand() || len(c.besideBreaks(r, recipe.LoudestCarrier, 0, r.Zap.Breaks, nil)) == 0 {
 		return nil
 	}
 	if c.samples == nil {
@@ -33,7 +33,7 @@ func (w *surveyor) guardFromOutside(c *cell) error {
 			}
 		}
 	}
-	guards := c.besideBreaks(r, blocks, 0, nil)
+	guards := c.besideBreaks(r, blocks, 0, r.Zap.Breaks, nil)
 	_, gaps := c.gapsNear(c.span, 0)
 	c.blanks = append(c.blanks, guards...)
 	w.count(c, listed, without(guards, gaps))
