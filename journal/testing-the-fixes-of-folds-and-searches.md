@@ -18,7 +18,7 @@ A model tester who wrote none of definition 5 ran each job by definitions 4 and 
 
 - **Gaps that recur,** of 100 and 6,000 samples in 16,384, with `--band`, `--rm`, `--zap-band`, `--zap-time`, `--sk` and a far reference: no value was over 4.6 deviations out, against 15.6.
 - **Lost packets,** 3 to 200 in 2^22 samples. Folds kept over 97% of their weight, and a pulsar all of its fluence. Unaveraged filterbanks of 4,096 channels at a low DM kept 99%, 97% and 76%, where definition 4 had sums up to 23 deviations out.
-- **Far references** of 1e9, 1,000 and 1,500 MHz kept a burst's time to a sample, with `pad`, `--from`, `--duration`, `--band`, lists, second dedispersions and in SQL. Folds kept their phase, and PSRCHIVE's arrival times from `--par` agreed to under a nanosecond.
+- **Far references** of 1e9, 1,000 and 1,500 MHz kept a burst's time to a sample, with `pad`, `--from`, `--duration`, `--band`, lists, second dedispersions and in SQL. Folds kept their phase, and PSRCHIVE's arrival times from `--par` agreed to 8 ns at the same frequency.
 - **2-bit copies** were exact when sliced, appended, interrupted and resumed, and through `.npy` at odd lengths. An array that Python can't trace, such as `x.copy()` or `np.load`'s, still becomes floats at the fixed levels.
 - **Eleven results of f4416be1** passed `verify`, `remake`, dump and load.
 - **Searches** gave definition 4's S/N for 24 bright, wide and narrow bursts, for a drifting one among trains, and with `--band` on real samples beside carriers. Slopes of up to 120 dB were not refused.

@@ -30,6 +30,12 @@ func (s site) scans(t *testing.T) {
 	db := connect(t, s.admin)
 	packed := recording
 	packed.Coding = signal.Coding{Bits: 2, Levels: []float32{-3.3, -1, 1, 3.3}}
+	ingest(t, s.admin, "following", packed, nil)
+	// Levels that follow the power are the same wherever a scan begins.
+	edge := db.rows(`SELECT greatest(700, max(first_sample) - 1001) FROM signal_rows('following')`)[0][0]
+	db.agree(`SELECT sample, channel, power FROM signals, power(name, 1 / sample_rate_hz, $1, 2003) WHERE name = 'following'`,
+		`SELECT sample, channel, power FROM signals, power(name, 1 / sample_rate_hz, $1::int8 - 700, 4000) WHERE name = 'following' AND sample BETWEEN $1 AND $1 + 2002`, edge)
+	packed.Coding.Levels = []float32{-3.3, -1, 1, 3} // uneven ones stay fixed, as they do in samples()
 	ingest(t, s.admin, "packed", packed, nil)
 	db.rows(`DEDISPERSE "B1937+21" WITH (dm = 9, method = transpose) INTO woven`)
 	for _, name := range []string{"B1937+21", "packed", "woven", "B1937+21.dm2.filterbank.admin", "folded"} {
