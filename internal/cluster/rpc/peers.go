@@ -51,8 +51,8 @@ type Peers struct {
 	close    context.CancelFunc
 }
 
-// NewPeers returns node self's way to the others. addr gives a node's present
-// host:port, or "" if there is no such node.
+// NewPeers returns node self's way to the others, or a client's if self is -1.
+// addr gives a node's present host:port, or "" if there is no such node.
 func NewPeers(self int, id *trust.Identity, addr func(node int) string) *Peers {
 	p := &Peers{timeouts: func() timeouts.Table { return timeouts.For(0) }, dial: DialTCP, self: self, id: id, addr: addr}
 	p.closing, p.close = context.WithCancel(context.Background())

@@ -112,3 +112,20 @@ func TestStuckHandshakesGiveUpTheirTurns(t *testing.T) {
 		}
 	})
 }
+
+func TestAFarClientMakesItsConnectionsAllAtOnce(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		nodes := rpctest.New(t, 2)
+		nodes[1].Mux.HandleFunc("/node/work", func(http.ResponseWriter, *http.Request) { time.Sleep(time.Second) })
+		d := &dialler{Peers: rpc.NewPeers(-1, nodes[0].Identity, func(int) string { return nodes[1].Addr })}
+		defer d.Close()
+		d.Over(func(ctx context.Context, addr string) (net.Conn, error) {
+			time.Sleep(600 * time.Millisecond)
+			return memnet.Of(t).Dial(ctx, addr)
+		})
+		began := time.Now()
+		if err := d.start(t.Context(), "POST", 32)(); err != nil || time.Since(began) > 1700*time.Millisecond {
+			t.Errorf("they took %v: %v", time.Since(began), err)
+		}
+	})
+}
