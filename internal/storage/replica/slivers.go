@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"bytes"
 	"context"
+	"io"
 	"slices"
 	"time"
 
@@ -17,6 +19,10 @@ import (
 const (
 	maxSliver       = 64 << 10
 	sliversTogether = 32
+	// A node answers a request's slivers one by one. If that has taken overlapAfter, they are waiting for
+	// a slow disk or for a cache to fill, and it works on up to mostOverlapped of the rest at once.
+	overlapAfter   = leastReadTimeout / 4
+	mostOverlapped = 16
 )
 
 // sliver is a gapless piece of which little is wanted.
@@ -172,6 +178,32 @@ func (r *reading) readTogether(ctx context.Context, with sharing, slivers []*sli
 		default:
 			p.turns, p.failed = append(p.turns[1:], p.turns[0]), p.failed+1
 		}
+	}
+	return nil
+}
+
+// answerOverlapped answers for several slivers at once, and writes them in order.
+func (s *Store) answerOverlapped(ctx context.Context, requests []getRequest, w io.Writer) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type answer struct {
+		data bytes.Buffer
+		err  chan error
+	}
+	var begun []*answer
+	for len(requests)+len(begun) > 0 {
+		for ; len(requests) > 0 && len(begun) < mostOverlapped; requests = requests[1:] {
+			r, a := requests[0], &answer{err: make(chan error, 1)}
+			begun = append(begun, a)
+			go func() { a.err <- s.answer(ctx, r, &a.data) }()
+		}
+		if err := <-begun[0].err; err != nil {
+			return err
+		}
+		if _, err := begun[0].data.WriteTo(w); err != nil {
+			return err
+		}
+		begun = slices.Delete(begun, 0, 1)
 	}
 	return nil
 }

@@ -12,9 +12,11 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs/httperr"
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/base/priority"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
@@ -246,7 +248,11 @@ func (s *Store) getLocal(ctx context.Context, requests []getRequest, w io.Writer
 	if slices.ContainsFunc(requests, func(r getRequest) bool { return r.Class == segment.Interactive }) {
 		defer priority.Begin(ctx)()
 	}
-	for _, r := range requests {
+	began := monotonic.Now()
+	for i, r := range requests {
+		if i > 0 && time.Since(began) > overlapAfter {
+			return s.answerOverlapped(ctx, requests[i:], w)
+		}
 		if err := s.answer(ctx, r, w); err != nil {
 			return err
 		}
@@ -288,7 +294,7 @@ func (s *Store) serveGet(w http.ResponseWriter, r *http.Request) {
 	var size, runs int64
 	var class segment.Class
 	for _, request := range requests {
-		size, runs, class = size+request.Left, max(runs, request.mostRuns()), request.Class
+		size, runs, class = size+request.Left, runs+request.mostRuns(), request.Class
 	}
 	release, err := reserveRuns(r.Context(), s.servedRuns, class, runs)
 	if err != nil {
