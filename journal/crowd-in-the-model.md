@@ -7,6 +7,9 @@
 
 **It now shows the failure, but not all of its figures, and not in one run. Its jobs are narrower than the real ones were.**
 
+**Every figure of the model below had the [storm of handshakes](storm-of-handshakes.md), but for the row "p95 with no storms".** So had the real runs.
+The product has since lost the storm, and it has been deleted from the model. So compare the commands above with that row: 7.1 s for `crowd` and 9.3 s for `heavy`. The other suites, but for `burst`, never had it.
+
 ## The traffic
 
 The model plays `bench mixed`'s own offers, so the same seed gives a real cluster the same jobs. The real crowd's script and rate were not kept, so **the rates and sizes below were chosen to fit.** No cost was.
@@ -66,7 +69,7 @@ It also lacks faults, nodes that are wrongly counted as down, the catalog's dela
 | A byte costs each end 6 ns of a core, and a request 0.5 ms. The planner is told `load.Prior`. | [Couriers and lines](couriers-and-lines.md) |
 | Six nodes are spared. A job is planned and driven where it was submitted, hogged or not. | the service |
 | Later jobs recall the edge series from digests, and tasks complain of slow holders | the worker |
-| Shared reads of slivers time out, and each sliver then pays for a handshake | `replica/read.go`. Delete `slivers.go`'s timer when that is mended. |
+| Shared reads of slivers time out, and each sliver then pays for a handshake | `replica/read.go`. It has been deleted from both. |
 
 The dearer bytes and requests apply only to these suites. Given to all rough machines, they took a lone job from 1.05 to 1.22 times its prediction.
 
@@ -77,7 +80,7 @@ The dearer bytes and requests apply only to these suites. Given to all rough mac
 - **Judge a design on both suites, and on three seeds or more.** One seed's p95 differs from another's by half.
 - **Wider alone is worse.** With `thrift` at 0.25, `crowd`'s p95 went from 7.4 s to 14.7, and its bytes from 4.9 to 8.3. `heavy`'s stayed at 16. A wide job meets every queue and moves more, so widening needs cached rows and tasks that can leave a queue.
 - **Narrow is worse in an overload.** More waiting users make the admitter choose narrower plans, on the same few caches, and those then hold up its queue. That seems to be how half of the cluster came to be idle at 1.25 jobs a second.
-- **In `heavy`, the storm is 40% of the p95,** and most of the rest is queueing and rows. Compare schedulers with `-storms=false` on both sides, or the mended reads will be credited to them.
+- **In `heavy`, the storm is 40% of the p95,** and most of the rest is queueing and rows. Compare schedulers with the figures that lack it, or the mended reads will be credited to them.
 - The cluster is 45 to 55% idle over a whole run. In `crowd`, half of the slowest jobs' time is spent in queues while 29 nodes are over 30% idle.
 - The model may understate what avoiding hogs gains, and overstate stealing, whose messages are too prompt here.
 - Two of the model's tests are near their limits, and any change redraws their noise: `TestThePlannerMovesNoRowsAtALoss` has just under 1.15, which is its limit, and the crashes' median has 1.05 of 1.1.

@@ -23,7 +23,6 @@ type Case struct {
 	Sealed      bool   // an even layout, with no spare
 	Load        string // what ails a tenth of the nodes: see afflict
 	Rough       bool   // see roughen
-	Storms      bool   // see timeReads
 
 	DM    float64
 	Edges string

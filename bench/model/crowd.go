@@ -53,9 +53,6 @@ var (
 		{"the median job's tasks", "632", overJobs(0.5, func(r *Result) float64 { return float64(r.Tasks) })},
 		{"  and nodes", "64", overJobs(0.5, func(r *Result) float64 { return float64(r.Nodes) })},
 		{"median seconds on 8 nodes at most", "6.8", overJobs(0.5, func(r *Result) float64 { return onlyIf(r.Nodes <= 8, r.Seconds) })},
-		{"thousands of handshakes", "", func(jobs []Result) float64 {
-			return sum(jobs, func(r *Result) float64 { return float64(r.Handshakes) }) / 1e3
-		}},
 		{"median time over prediction, on 100 channels or more", "6 to 40", overJobs(0.5, func(r *Result) float64 { return onlyIf(r.Channels >= 100, r.Seconds/r.Predicted) })},
 	}
 )

@@ -42,7 +42,6 @@ type machine struct {
 	hoggedLater        bool
 	down               bool
 	copiesSent         int
-	pace               readPace
 	// request is the processors' seconds for each end of one, and tunnel what a byte that is sent costs them beyond the usual. See rough.go.
 	request, tunnel float64
 }

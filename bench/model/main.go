@@ -73,7 +73,6 @@ func trafficFlags() (vary func(*Case)) {
 	log2 := flag.Int("log2", 0, "the size of its largest recording as a power of two, from 26 to 30, in place of the suite's")
 	folds := flag.Float64("folds", 0, "the share of its jobs that are folds")
 	hogs := flag.Bool("hogs", true, "hog a tenth of its nodes")
-	storms := flag.Bool("storms", true, "let its reads of many channels time out, and so make new connections")
 	return func(c *Case) {
 		if min(*rate, *span, *burst, *folds, float64(*recordings)) < 0 || *folds > 1 || *log2 != 0 && (*log2 < 26 || *log2 > 30) {
 			log.Fatal("-rate, -for, -burst and -recordings must be positive, -folds from 0 to 1, and -log2 from 26 to 30")
@@ -81,7 +80,7 @@ func trafficFlags() (vary func(*Case)) {
 		t := c.Traffic
 		t.Rate, t.Span, t.Burst = cmp.Or(*rate, t.Rate), cmp.Or(*span, t.Span), cmp.Or(*burst, t.Burst)
 		t.Recordings, t.Log2, t.Folds = cmp.Or(*recordings, t.Recordings), cmp.Or(*log2, t.Log2), *folds
-		if c.Storms = *storms; !*hogs {
+		if !*hogs {
 			c.Load = "none"
 		}
 	}

@@ -36,13 +36,12 @@ type Result struct {
 	Resending float64
 
 	// These are set if the case has Traffic. Number is the job's among the offers.
-	Number     int
-	Submitted  float64
-	Path       api.Spent // see bench.CriticalPath
-	Waits      []Wait    `json:",omitempty"`
-	Idle       float64   // the nodes' mean share, while the case's jobs arrived
-	Alone      float64   // its seconds, if it was among the slowest
-	Handshakes int       // see timeReads
+	Number    int
+	Submitted float64
+	Path      api.Spent // see bench.CriticalPath
+	Waits     []Wait    `json:",omitempty"`
+	Idle      float64   // the nodes' mean share, while the case's jobs arrived
+	Alone     float64   // its seconds, if it was among the slowest
 
 	Thinking float64 // the seconds of a core that the driver's loop was charged
 	Counted  Counted

@@ -24,7 +24,7 @@ type Traffic struct {
 // scripted returns some traffic from sixty users, on 75 rented machines of which a tenth are hogged.
 func scripted(seed uint64, i int, t Traffic) Case {
 	return Case{
-		Name: fmt.Sprintf("%03d", i), Seed: seed + uint64(i), Nodes: 75, Seats: 6, Load: "hog", Rough: true, Storms: true,
+		Name: fmt.Sprintf("%03d", i), Seed: seed + uint64(i), Nodes: 75, Seats: 6, Load: "hog", Rough: true,
 		Users: 60, Caches: true, Traffic: &t,
 	}
 }

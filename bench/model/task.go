@@ -20,6 +20,8 @@ const (
 	jitter = 0.15
 	// These are package tile's. A holder is slow after slowAfter seconds. Up to mostMerged tasks share a request to one, of up to fullRequest bytes.
 	slowAfter, mostMerged, fullRequest = 1, 4, 1 << 20
+	// These are package replica's. A task on many channels reads a sliver of every piece, and those on one node share requests.
+	maxSliver, sliversTogether = 64 << 10, 32
 )
 
 // task is an order on its worker. Its steps are the methods below, in order.
@@ -33,7 +35,6 @@ type task struct {
 	tiles      []holding
 	slot, seat gate.Ticket[func()] // at the gates of the slots and of the cores
 	stopped    bool
-	stormy     bool // see timeReads
 	// doing is the part of the outcome's Spent that has been growing since some time.
 	doing *float64
 	since float64
@@ -98,10 +99,9 @@ func (t *task) begin() {
 }
 
 func (t *task) takeIn(reads []pieceRead) {
-	timed := t.timeReads(reads)
 	var patience *activity
 	arrived := func() {
-		if timed(); patience != nil {
+		if patience != nil {
 			t.cancel(patience)
 		}
 		t.compute()
@@ -132,7 +132,7 @@ func (t *task) takeIn(reads []pieceRead) {
 			}
 		}
 		for _, h := range slivers {
-			t.read(c, h.node, t.node, h.bytes, t.requestsFor(h.parts))
+			t.read(c, h.node, t.node, h.bytes, math.Ceil(float64(h.parts)/sliversTogether))
 		}
 		for _, tiles := range t.tiles {
 			requests := 1.0
