@@ -17,7 +17,7 @@ A home is given 10 s, as for a whole piece. Once all of a sliver's copies have b
 A sliver is read apart only if each copy in turn has given an error, or to be decoded, within the allowance for that.
 
 **Calls take turns to connect** (`rpc/turns.go`). Two handshakes with a peer run at once, and two more for writes. A waiting call takes any connection that comes free, and then makes none.
-A turn lapses after four ticks, in case its dial began in a cut. Small calls and pings take no turn.
+A turn lapses after four ticks, in case its dial began in a cut. Small calls, pings and clients take no turn.
 
 | Option | Why not |
 |---|---|
@@ -61,6 +61,40 @@ A hundred calls at once made 100 connections, and make at most 6 (`turns_test.go
 - The first draft dropped a copy for all the slivers of a request that failed. The fault may be one sliver's, and the rest could then have waited a minute for a hung copy. It also counted that minute for the whole read, and not from a sliver's first timeout.
 - A request that is given up still costs its connection, so each timeout is one handshake later.
 - Requests can still grow by a bounded factor: to one for each disk, or for each other holder where mirrors are scattered. A read has 16 in flight at most, where it could have 512.
-- A round waits for its slowest request, and a home fills the pieces of one request one after another. Jobs through homes were not timed on real processes.
-- `bench/model` still models the storm, under `Storms`.
+- A round waits for its slowest request.
 - None of this has been run on separate machines, or in a crowd.
+
+## What a model tester found
+
+**A far client started slowly.** Through a proxy with a round trip of 0.3 s, an ingest of 122 MiB by way of one node took 6.1 s, three times out of three, against 3.8 s for f4416be1.
+Batches are posted, so they queued for two handshakes at a time. A client bounds its own calls, so it takes no turns, and the ingest takes 3.7 to 3.8 s.
+
+**The storm had also been the only overlap of slow slivers.** A node answered a request's slivers strictly one by one, so a cold home or a slow disk took ten times as long as before.
+Once a request has taken 50 ms, the node works on 16 of the rest at once, and sends them in order. That costs no request of the reader's, though a home may open as many connections to its holders, in turn.
+A request therefore reserves room for the runs of all its slivers, as its reader does.
+
+Seconds for one read of 64 slivers, on virtual time. These disks serve any number of calls at once, which flatters the first and last columns.
+
+| Case | Before shared retries | With them | With the overlap |
+|---|---|---|---|
+| A cold home, whose holders take 20 ms | 0.24 | 0.67 | 0.12 |
+| They take 100 ms | 0.32 | 3.2 | 0.31 |
+| They take 400 ms | 1.2 | 11 to 17 | **1.8** |
+| Every disk takes 50 ms a call | 0.66 | 6.0 | **0.85** |
+| Every disk takes 300 ms a call | 4.7 | 43 | **10** |
+| One disk hangs | 0.41 | 0.20 | 0.20 |
+| One hangs, and another on the other holder fails | 0.40 | 1.2 | **1.2** |
+| Sealed 4+2, with one or two hung disks | 2.2 to 2.4 | the same | the same |
+
+The bold ones are still slower than they were. All gave the right samples.
+
+On six real nodes, a fold of 200 channels packed on one segment gave the same bytes as f4416be1 in each of these cases. Each was run once, before the two fixes, on a busy machine.
+
+| Case | f4416be1, s | With turns and shared retries |
+|---|---|---|
+| `--placement cache`, cold (two runs) | 1.6, 2.5 | 1.5, 1.9 |
+| The holder is paused for 3 s | 3.1 | 3.2 |
+| A home is paused for 6 s | 3.3 | 2.3 |
+| The holder is paused, killed and restarted | 1.8 | 1.7 |
+
+Reading `turns.go` showed no way to lose a turn. Nodes that are far from each other were not tried, and still connect two at a time.
