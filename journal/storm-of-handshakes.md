@@ -97,4 +97,5 @@ On six real nodes, a fold of 200 channels packed on one segment gave the same by
 | A home is paused for 6 s | 3.3 | 2.3 |
 | The holder is paused, killed and restarted | 1.8 | 1.7 |
 
+With both fixes they took 0.9, 2.9, 2.8 and 1.7 s, on four cores where the others had three, and the bytes were the same again.
 Reading `turns.go` showed no way to lose a turn. Nodes that are far from each other were not tried, and still connect two at a time.

@@ -16,11 +16,6 @@ func (t *task) home(piece int) (node int, cached bool) {
 	return node, !slices.Contains(holders[:], t.node) && !slices.Contains(holders[:], node) && !t.machines[node].down
 }
 
-// hasPiece reports whether the task reads a piece on its own node.
-func (t *task) hasPiece(piece int) bool {
-	return slices.Contains(t.input.pieces[piece].Nodes[:], t.node) || slices.Contains(t.sources[piece][:], t.node)
-}
-
 // digestOf names what a task of a stage with Digests leaves on its node for later jobs.
 func (j *job) digestOf(t flow.Task) digest {
 	st := &j.stages[t.Stage]
