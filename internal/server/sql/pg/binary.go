@@ -20,6 +20,8 @@ func TypeOf(oid uint32) Type {
 	switch oid {
 	case pgtype.UnknownOID:
 		return Unknown
+	case pgtype.VarcharArrayOID: // JDBC's String[]
+		return Text.Array()
 	case pgtype.VarcharOID, pgtype.NameOID:
 		return Text
 	case pgtype.Float4OID:
