@@ -25,6 +25,7 @@ func TestAScanAtTheEdgeOfADMXRangeHasOneDM(t *testing.T) {
 		"two that meet": {
 			"DMX_1 0.02\nDMXR1_1 60360\nDMXR2_1 60370.522\nDMX_2 -0.01\nDMXR1_2 60370.522\nDMXR2_2 60380\n", "DMX_2 -0.01\nDMXR1_2 60370\nDMXR2_2 60371\n",
 		},
+		"mostly in one that is 0":   {"DMX_1 0\nDMXR1_1 60360\nDMXR2_1 60370.5275\nDMX_2 0.02\nDMXR1_2 60370.5275\nDMXR2_2 60372\n", ""},
 		"one that ends just before": {"DMX_1 0.02\nDMXR1_1 60360\nDMXR2_1 60370.5205\n", ""},
 	} {
 		t.Run(name, func(t *testing.T) {

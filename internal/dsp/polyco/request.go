@@ -93,12 +93,14 @@ func (m *Model) holdRanges(term string, scan Scan) {
 	var ranges [][2]string
 	held, most := (from+to)/2, 0.0
 	for _, t := range m.inOrder() {
-		if index, is := strings.CutPrefix(t.name, term+"_"); is && !t.isZero() {
+		if index, is := strings.CutPrefix(t.name, term+"_"); is {
 			edges := [2]string{term + "R1_" + index, term + "R2_" + index}
 			if first, last := max(from, m.number(edges[0])), min(to, m.number(edges[1])); last-first > most {
 				held, most = (first+last)/2, last-first
 			}
-			ranges = append(ranges, edges)
+			if !t.isZero() { // or else its edges make no step
+				ranges = append(ranges, edges)
+			}
 		}
 	}
 	for _, edges := range ranges {
