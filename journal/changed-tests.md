@@ -481,3 +481,19 @@ The tests caught 32, one of them by never ending. `TestRacingJobsStayWithinAQuot
 | A close depends on neither its record, its holding nor the epoch | `TestABatchThatRacesACloseWithGapsIsKeptOrRefused` passed 20 runs, and 10 in real time. | Left, since each of those conditions is a guard with a staged race. |
 
 Three locks were also removed, for the race detector. In eight runs each on virtual time, it found one race 8 times, one 3 times and one never. In real time it was 8, 4 and never.
+
+## Changes since fa9a51fa
+
+A model tester that had written none of them read the changes of fa9a51fa itself, and every later one to an existing test, **as far as 7fcfd381**. No fault test's limit, timing or seed was eased. Two are narrower. Verdicts come from reading.
+
+| Change | Verdict |
+|---|---|
+| Ten virtual minutes in `memnet` | Stricter, and it bounds a test's cleanups too. The test of the clock sleeps for less, with the same assertion. |
+| The four tests that got bounds or a longer sleep; the spool's, renamed | Stricter; the same. |
+| The hosts' ports | The same. Only the choice of ports changed, and running out of them panics. |
+| The tutorial's step in phase | As strict. The edge of a `DMX` range is folded, so a glitch makes the step, and the same refusal is required. |
+| `TestAnIncompleteOrInconsistentEphemerisIsRefused` | Sound. A motion in the other frame is turned, and its phases are tested. Motions in both frames must still be refused. |
+| tempo2's `phases` | As strict. It takes the last phase from the block that covers it. |
+| The recipe of the messy cluster | **Narrower** for clusters that it makes from here on: their copy from lost+found has been `set`, and their recordings state their feeds. The stored ones are unchanged. |
+| SQL's scans | **Narrower**. Sums are compared with single samples only for uneven 2-bit levels, since even ones follow the power. Those are checked against a scan that starts elsewhere, and in Python against a burst's fluence, to 12%. |
+| The rest | New tests and cases. |
