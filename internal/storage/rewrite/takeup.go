@@ -68,7 +68,7 @@ func (rw *Rewriter) takeUpFullest(ctx context.Context, v *version.Version) (lack
 		case unread != nil || !ok:
 		case rows == 0 && (v.Seal != nil || !code.IsCopies()):
 			return true, rw.replaceWith(ctx, v, src, nil)
-		case rows < least || rows == least && best == nil && lostPage != nil: // even if every piece is damaged, only a list of them lets their pages be saved
+		case rows < least || rows == least && rows > 0 && best == nil && lostPage != nil: // even if every piece is damaged, only a list of them lets their pages be saved
 			best, lost, least = src, lacking, rows
 		}
 	}
