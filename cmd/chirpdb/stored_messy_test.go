@@ -457,7 +457,11 @@ func (m messyCluster) recoverAll(s messySurvey) map[string]messyVersion {
 | bob load reloaded.result DIR/result.dump
 | ada set public --project P
 | bob set switched --project none`)
+	return m.latest()
+}
 
+// latest reads the latest version of each name.
+func (m messyCluster) latest() map[string]messyVersion {
 	latest := map[string]messyVersion{}
 	for _, v := range m.list("") {
 		latest[v.Name] = m.read(v)

@@ -8,3 +8,16 @@
 - **Not chosen.** Taking any command that has the cluster's own directory as the order. Scripts would keep working, but a monitor that runs `cluster status` from a copy of that directory would found a catalog unawares.
 - **The bug's own script** starts its cluster with no such line, so it can't start as written. With `catalog create` run once after its `cluster init`, it reports the promise kept.
 - **Tests.** `TestNoCallFoundsACatalogOnNodesThatAreSetUpAgain`, `TestNoCatalogIsCreatedIfAnyNodeHasHadOne`, `TestMarksAloneFoundNoCatalog`, and `founding.pml` with `NO_LEAVE`.
+
+## Scripts that predate the fix
+
+A script that runs `cluster init`, starts the nodes and waits for them now waits for ever. Most of the bugs' scripts do, and so do the crowd's and the large clusters' rigs. They were run unchanged, with this in place of the binary:
+
+    #!/bin/bash
+    [[ " $* " == *" cluster init "* ]] || exec "$REAL" "$@"
+    "$REAL" "$@" || exit
+    dir=$CHIRPDB_CLUSTER
+    for a; do [[ $last == --dir || $last == --cluster ]] && dir=$a; last=$a; done
+    (for _ in 1 2 3 4; do "$REAL" catalog create --dir "$dir" 2>&1 | grep -q 'no node of' || break; done) </dev/null >/dev/null 2>&1 &
+
+We looked for a way to keep those scripts working, and found none. This bug's own script founds both catalogs by the same call.
