@@ -11,8 +11,8 @@ A model tester who wrote none of definition 5 ran each job by definitions 4 and 
 | A fold could lose most of its weight with nothing said: 61% in one channel at DM 10, which definition 4 lost too. | A job warns from a tenth on. Each task's proof has its weight before and after clearing. |
 | Beside a carrier outside `--band`, a listed time was widened for its ringing and then guarded again. A burst across it fell from an S/N of 36 to 30, or 24.5 beside a brighter carrier. | The guard counts from the time as listed: 35 and 30. Without any guard, the brighter one cost a distant burst 7%, so that stays. |
 | Floats that fill under half of a channel, with the rest 80 dB down, were refused as a carrier, and told to zap their signal. | The refusal stays, since the empty channels hold rounding. It names `--band`, which works. |
-| `--dm 0:100:50 --reference 1e9` kept 19% of a dump and lost its burst, silently. | It warns, and is a known issue. One axis for all of the times would need results that are padded beyond their input, with gaps there. That was not built. |
-| A real response with echoes 700 samples away left a dip of 15% beside gaps that recur. | A known issue. Weights would need the response's spread in time, which is measured only for complex ones. |
+| `--dm 0:100:50 --reference 1e9` kept 19% of a dump and lost its burst, silently. | It warned, and is [now refused](bugs/far-reference-cut-a-range.md). One axis for all of the times would need results that are padded beyond their input, with gaps there. That was not built. |
+| A real response with echoes 700 samples away left a dip of 15% beside gaps that recur. | A known issue. Weights would need the response's spread in time, which is measured only for complex ones. [Their way does harm](bugs/real-echoes-dim-a-gaps-edges.md). |
 
 ## Held
 

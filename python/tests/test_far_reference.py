@@ -1,11 +1,12 @@
 """A reference frequency outside the band moves a result's start, and every export keeps a burst's time."""
 
 import struct
-import warnings
 from datetime import datetime
 
 import numpy as np
 import pytest
+
+import chirpdb
 
 SAMPLES, AT, DM, K = 1 << 14, 0.005, 100, 1 / 2.41e-4
 MIDNIGHT = "2024-03-01T00:00:00Z"  # MJD 60370
@@ -39,18 +40,9 @@ def test_a_burst_keeps_its_time(cluster, db, noise, name, tmp_path, reference):
     assert start + brightest * 4e-6 == pytest.approx(arrival, abs=5e-6)
 
 
-def test_a_range_that_loses_much_to_its_reference_warns(db, noise, name):
-    db.ingest(name, noise(SAMPLES), freq_mhz=1400, bw_mhz=1)
-    with pytest.warns(UserWarning, match="lack up to 65% of the input"):
-        assert len(db.dedisperse(name, "0:5:5", reference=1e9).results[0]) == pytest.approx(0.35 * SAMPLES, rel=0.02)
-    with warnings.catch_warnings(action="error"):
-        assert min(map(len, db.dedisperse(name, [0, 5], reference=1e9).results)) > 0.99 * SAMPLES
-        db.dedisperse(name, "0:100:50")
-        db.dedisperse(name, "100:100.5:0.5", reference=1e9)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A range keeps only the times that all its DMs have")
-@pytest.mark.filterwarnings("ignore:results lack")
 def test_a_range_loses_nothing_to_its_reference(db, noise, name):
     db.ingest(name, noise(SAMPLES), freq_mhz=1400, bw_mhz=1)
-    assert min(map(len, db.dedisperse(name, "0:5:5", reference=1e9).results)) > 0.99 * SAMPLES
+    with pytest.raises(chirpdb.Invalid, match=r"lack 65% of .* as a list"):
+        db.dedisperse(name, "0:5:5", reference=1e9)
+    for dms, reference in ([0, 5], 1e9), ("0:5:5", 1400.5), ("0:5:5", 1401):
+        assert min(map(len, db.dedisperse(name, dms, reference=reference).results)) > 0.99 * SAMPLES

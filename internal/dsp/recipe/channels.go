@@ -1,10 +1,6 @@
 package recipe
 
-import (
-	"fmt"
-	"math"
-	"slices"
-)
+import "math"
 
 // ChirpOf returns the chirp of one of the channels that are made from an input
 // channel. It is the input channel's, unless each channel of the result keeps its
@@ -116,30 +112,6 @@ func (r *Recipe) trims(e ends) (head, tail, moved int64) {
 		moved = min(e.mostHead, 0) - min(e.mostTail, 0)
 	}
 	return max(e.mostHead-moved, 0), max(e.mostTail+moved, 0), moved
-}
-
-// AxisWarning returns one if a reference outside the band moves a range's results so far apart that their one time axis lacks much of each.
-// It is otherwise empty, as it is for a cut-out, whose times were asked for, and for a trimmed profile, whose channels keep their own.
-func (r *Recipe) AxisWarning() string {
-	const most = 0.1
-	if len(r.Args.AxisDMs) == 0 || r.Args.Timed() || r.Search != nil || r.Results[0].ragged.To > 0 {
-		return ""
-	}
-	var moves []int64
-	for _, dm := range r.Args.AxisDMs {
-		e, err := r.endsAt([]float64{dm})
-		if err != nil { // the job would have been refused
-			return ""
-		}
-		_, _, moved := r.trims(e)
-		moves = append(moves, moved)
-	}
-	lost := min(1, float64(slices.Max(moves)-slices.Min(moves))/float64(r.samples()))
-	if lost <= most {
-		return ""
-	}
-	return fmt.Sprintf("results lack up to %.0f%% of the input, since a range of DMs shares one time axis, along which this --reference moves them apart: "+
-		"give the DMs as a list, or a reference inside the band", 100*lost)
 }
 
 func (r *Recipe) movesStart() bool {

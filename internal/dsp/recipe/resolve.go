@@ -36,7 +36,7 @@ func resolveEdges(args Args, input signal.Meta, response *signal.Meta) (*Recipe,
 		return nil, err
 	}
 	r := &Recipe{Args: args, pulsars: pulsars, Input: input, Response: response}
-	return r.complete(r.derotate, r.selectBand, r.checkInput, r.checkDetection, r.keepReference, r.checkChannels, r.selectTime, r.checkVolume, r.makeResults, r.fitEdges)
+	return r.complete(r.derotate, r.selectBand, r.checkInput, r.checkDetection, r.keepReference, r.checkChannels, r.selectTime, r.checkVolume, r.makeResults, r.fitEdges, r.checkAxis)
 }
 
 func (r *Recipe) complete(steps ...func() error) (*Recipe, error) {

@@ -22,11 +22,6 @@ func (d *driver) check(whole flow.Program, proofs [][]flow.Proof, results []vers
 	for i, warning := range detect.ClearedWarnings(d.problem.Recipe, proofs) {
 		warn(results, i, warning)
 	}
-	if warning := d.problem.Recipe.AxisWarning(); warning != "" {
-		for i := range results {
-			warn(results, i, warning)
-		}
-	}
 	results[0].Made.Unlisted, err = search.Report(d.problem.Recipe, proofs)
 	return err
 }
