@@ -161,3 +161,19 @@ func TestAMachineWhoseNumberWasGivenAgainIsRefused(t *testing.T) {
 		want(t, member.Introduce(ctx, c.Catalogs[0], added, "new"), nil)
 	})
 }
+
+// A machine that has been given up may claim its place just before it learns so, and the claim outlasts it.
+func TestTheClaimOfAWithdrawnMachineHoldsUpNoReplacement(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		c, ctx := restored(t, 4, "5"), t.Context()
+		view, settings := c.Views[0], slices.Clone(c.Views[0].Nodes())
+		settings[3].Generation = 2
+		want(t, member.Recall(ctx, c.Catalogs[0], settings), nil)
+		want(t, view.Drain(ctx, 2), nil) // which waits for the view
+
+		_, err := view.Replace(ctx, 3, settings[3].Addrs, 3)
+		want(t, err, nil)
+		_, err = view.Replace(ctx, 1, settings[1].Addrs, 3)
+		want(t, err, errs.Conflict)
+	})
+}

@@ -274,7 +274,7 @@ func (v *View) Replace(ctx context.Context, id int, addrs Addrs, generation int)
 			return Node{}, err
 		}
 		n, err := present(nodes, id)
-		if err == nil && live.Rev != 0 {
+		if err == nil && live.Rev != 0 && !superseded(bootOf(live), n) {
 			err = errs.Conflict.Errorf("node %d is running: stop it before replacing it, or drain it", id)
 		}
 		if err == nil && generation < n.Generation {

@@ -46,7 +46,7 @@ func (s *state) next(changes catalog.Changes, now time.Time) *state {
 	maps.Copy(n.verdicts, old.verdicts)
 	for _, e := range changes.Entries {
 		if id, ok := numberAfter(livePrefix, e.Key); ok {
-			n.claims = withAt(n.claims, id, strings.Trim(string(e.Value), `"`))
+			n.claims = withAt(n.claims, id, bootOf(e))
 		} else if id, ok := numberAfter(healthPrefix, e.Key); ok {
 			n.readVerdicts(id, e)
 		}
@@ -111,6 +111,9 @@ func withAt[T any](list []T, i int, v T) []T {
 	list[i] = v
 	return list
 }
+
+// bootOf returns the boot under a live key.
+func bootOf(claim catalog.Entry) string { return strings.Trim(string(claim.Value), `"`) }
 
 // superseded reports whether a boot is of a machine that has been replaced as node n.
 func superseded(boot string, n Node) bool {
