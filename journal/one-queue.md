@@ -21,6 +21,11 @@ Tests' times are in a file that a run can rewrite. It only orders and groups the
 | 1, beside other work, with no times to order by | 750 | A stored cluster's margins stayed unknown | A real bug, an hour old: a label of format 1 was taken for one that had yet to come. We first took it for starvation, and then for a full disk. |
 | 2 | 490 | `TestARuinedFileIsMendedFromAnOldDisk` | It took a clear status for the mending that it is about: 2 runs of 72 on virtual time. It awaits the mending, and passed 300 of 300. |
 | 3 | 661 | Two of the catalog hosts' tests, one by hanging | The queue's fault. They drew one of eight ranges of ports for each process, and had never run in several. Each process now claims its ports. |
+| 4 | 458 | `TestASecondRestoreLosesNeitherHistory` | A real bug, half an hour old: a version took up a copy of itself where its own files could be linked back. A test on virtual time failed 24 of 24 runs without the fix. |
+| 5 | 628 | `TestANodeIsReplacedBetweenARestoreAndTheStart` | A real race, in code that f4416be1 has too: a withdrawn machine's last claim held up its replacement. |
+| | | `TestASegmentStaysFailedUntilADiskIsMountedAgain`, by hanging | A new test awaited the index without probing, as a node does at each tick: 10 processes of 64 hung, and now none of 96. |
+
+We ended the two hangs by hand, so those runs' seconds say little.
 
 To look for more chance failures, the tests of ten packages on virtual time ran six times over in random groups, at the lowest priority, under a load of 100 to 140 on 32 cores. All 546 processes passed.
 

@@ -36,6 +36,7 @@ func (m mountPoint) leadTo(dir string) {
 func (m mountPoint) awaitIndex(s *segment.Segment) {
 	for s.Status().Indexing {
 		time.Sleep(time.Millisecond)
+		s.Probe() // as a node does at each tick, since a probe leaves the index to any work on it that is just ending
 	}
 }
 
