@@ -167,13 +167,18 @@ func TestTheClaimOfAWithdrawnMachineHoldsUpNoReplacement(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		c, ctx := restored(t, 4, "5"), t.Context()
 		view, settings := c.Views[0], slices.Clone(c.Views[0].Nodes())
+		c.Stop(3)
 		settings[3].Generation = 2
 		want(t, member.Recall(ctx, c.Catalogs[0], settings), nil)
 		want(t, view.Drain(ctx, 2), nil) // which waits for the view
 
-		_, err := view.Replace(ctx, 3, settings[3].Addrs, 3)
-		want(t, err, nil)
-		_, err = view.Replace(ctx, 1, settings[1].Addrs, 3)
-		want(t, err, errs.Conflict)
+		replaceBeside := func(boot string) error {
+			_, err := c.Catalogs[0].Commit(ctx, nil, catalog.PutJSON("member/live/000003", boot))
+			want(t, err, nil)
+			_, err = view.Replace(ctx, 3, settings[3].Addrs, 3)
+			return err
+		}
+		want(t, replaceBeside("present.2"), errs.Conflict)
+		want(t, replaceBeside("withdrawn.1"), nil)
 	})
 }
