@@ -27,6 +27,9 @@ Tests' times are in a file that a run can rewrite. It only orders and groups the
 
 We ended the two hangs by hand, so those runs' seconds say little.
 
+The next whole run passed, at a2b0145d, in 444 s and 10,300 processor seconds, with libraries already compiled and no test's result cached. The race detector takes 45% of that time, and the fault harness 13%.
+Five runs had failed, each in another way, and three of the six causes were in the product. So rare failures are probably left.
+
 To look for more chance failures, the tests of ten packages on virtual time ran six times over in random groups, at the lowest priority, under a load of 100 to 140 on 32 cores. All 546 processes passed.
 
 The two comparisons with PostgreSQL passed at once against Debian's version 15. Giving a server used to record its answers too, which would have changed the tree in CI, so that has a flag of its own.
