@@ -91,6 +91,9 @@ var suites = map[string]func(seed uint64, i int) Case{
 	"heavy": func(seed uint64, i int) Case { // and here for the holders' rows
 		return scripted(seed, i, Traffic{Crowd: true, Rate: 0.5, Span: 320, Burst: 16, Recordings: 12, Log2: 30})
 	},
+	"large": func(seed uint64, i int) Case { // and here a fiftieth of the jobs have 2^33 samples
+		return scripted(seed, i, Traffic{Crowd: true, Rate: 0.8, Span: 128, Burst: 16, Recordings: 12, Log2: 30, Large: []int{33}})
+	},
 	"full": func(seed uint64, i int) Case { return mixed(seed, i, 32, 12) },
 	"transposes": func(seed uint64, i int) Case {
 		c := draw(seed, i, 75)

@@ -23,8 +23,8 @@ import (
 )
 
 func main() {
-	suite := flag.String("suite", "alone", "alone, crashed, cached, crowded, crowd, heavy, burst, full, forced, transposes, sealed or measured")
-	count := flag.Int("cases", 0, "how many cases to draw (default 360, or 3 of crowd, heavy and burst)")
+	suite := flag.String("suite", "alone", "alone, crashed, cached, crowded, crowd, heavy, large, burst, full, forced, transposes, sealed or measured")
+	count := flag.Int("cases", 0, "how many cases to draw (default 360, or 3 of crowd, heavy, large and burst)")
 	seed := flag.Uint64("seed", 1, "fixes the cases")
 	only := flag.String("only", "", "run only the cases whose names match this `pattern`")
 	worst := flag.Uint("worst", 0, "list so many of the worst jobs by each measure")
@@ -64,7 +64,7 @@ func main() {
 	}
 }
 
-// trafficFlags declares those that vary the suites crowd, heavy and burst, and returns the function that applies them.
+// trafficFlags declares those that vary the suites crowd, heavy, large and burst, and returns the function that applies them.
 func trafficFlags() (vary func(*Case)) {
 	rate := flag.Float64("rate", 0, "jobs a second, in place of the suite's")
 	span := flag.Float64("for", 0, "the seconds for which they arrive, in place of the suite's")

@@ -19,6 +19,7 @@ type Traffic struct {
 	Rate, Span, Burst float64
 	Folds             float64 // the share of a crowd's jobs
 	Recordings, Log2  int     // how many a crowd has, and the size of the largest
+	Large             []int   // the sizes of any further ones, of over 2^30 samples
 }
 
 // scripted returns some traffic from sixty users, on 75 rented machines of which a tenth are hogged.
@@ -32,7 +33,7 @@ func scripted(seed uint64, i int, t Traffic) Case {
 func (c *Case) offers() []bench.Offer {
 	script := bench.NewScript(c.Seed, []int{26, 28, 30}, 3, []string{bench.Hashed, bench.Even, bench.Paired}, 0.25)
 	if c.Traffic.Crowd {
-		script = bench.NewCrowd(c.Seed, c.Nodes, []int{26, c.Traffic.Log2}, c.Traffic.Recordings, c.Traffic.Folds)
+		script = bench.NewCrowd(c.Seed, c.Nodes, append([]int{26, c.Traffic.Log2}, c.Traffic.Large...), c.Traffic.Recordings, c.Traffic.Folds)
 	}
 	return script.Offers(c.Users, c.Traffic.Rate, duration(c.Traffic.Span), duration(c.Traffic.Burst))
 }
