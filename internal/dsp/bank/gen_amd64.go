@@ -285,25 +285,25 @@ func chirpByDivision(h, f, gains unsafe.Pointer, n int, c *[7]float64) {
 	}
 }
 
-func scatter(p unsafe.Pointer, series []unsafe.Pointer) {
+func scatter(p, q unsafe.Pointer, series []unsafe.Pointer) {
 	switch fft.Width() {
 	case 16:
-		scatterx16(p, series)
+		scatterx16(p, q, series)
 	case 8:
-		scatterx8(p, series)
+		scatterx8(p, q, series)
 	default:
-		scatterx1(p, series)
+		scatterx1(p, q, series)
 	}
 }
 
-func gather(p unsafe.Pointer, series []unsafe.Pointer) {
+func gather(p, q unsafe.Pointer, series []unsafe.Pointer) {
 	switch fft.Width() {
 	case 16:
-		gatherx16(p, series)
+		gatherx16(p, q, series)
 	case 8:
-		gatherx8(p, series)
+		gatherx8(p, q, series)
 	default:
-		gatherx1(p, series)
+		gatherx1(p, q, series)
 	}
 }
 
@@ -1123,7 +1123,7 @@ func unalong8x16(dst, src, w unsafe.Pointer, back, n int) {
 	archsimd.ClearAVXUpperBits()
 }
 
-var coreBinsx16 = []int{0, 8, 1, 9, 2, 10, 3, 11, 4, 12, 5, 13, 6, 14, 7, 15, 64, 72, 65, 73, 66, 74, 67, 75, 68, 76, 69, 77, 70, 78, 71, 79, 16, 24, 17, 25, 18, 26, 19, 27, 20, 28, 21, 29, 22, 30, 23, 31, 80, 88, 81, 89, 82, 90, 83, 91, 84, 92, 85, 93, 86, 94, 87, 95, 32, 40, 33, 41, 34, 42, 35, 43, 36, 44, 37, 45, 38, 46, 39, 47, 96, 104, 97, 105, 98, 106, 99, 107, 100, 108, 101, 109, 102, 110, 103, 111, 48, 56, 49, 57, 50, 58, 51, 59, 52, 60, 53, 61, 54, 62, 55, 63, 112, 120, 113, 121, 114, 122, 115, 123, 116, 124, 117, 125, 118, 126, 119, 127}
+var coreBinsx16 = []int{0, 8, 16, 24, 1, 9, 17, 25, 2, 10, 18, 26, 3, 11, 19, 27, 32, 40, 48, 56, 33, 41, 49, 57, 34, 42, 50, 58, 35, 43, 51, 59, 64, 72, 80, 88, 65, 73, 81, 89, 66, 74, 82, 90, 67, 75, 83, 91, 96, 104, 112, 120, 97, 105, 113, 121, 98, 106, 114, 122, 99, 107, 115, 123, 4, 12, 20, 28, 5, 13, 21, 29, 6, 14, 22, 30, 7, 15, 23, 31, 36, 44, 52, 60, 37, 45, 53, 61, 38, 46, 54, 62, 39, 47, 55, 63, 68, 76, 84, 92, 69, 77, 85, 93, 70, 78, 86, 94, 71, 79, 87, 95, 100, 108, 116, 124, 101, 109, 117, 125, 102, 110, 118, 126, 103, 111, 119, 127}
 
 //go:norace
 //go:nocheckptr
@@ -1142,7 +1142,7 @@ func corex16(p, h, gains, sums unsafe.Pointer, n int) {
 		v56, v57, v58 := v53.Add(vf16{}).MulAdd(v55, v29), v54.Add(vf16{}).MulAdd(v55, v31), *(*vf16)(unsafe.Add(constants, 576))
 		v59, v60, v61, v62, v63, v64, v65 := v53.MulAdd(v58, v29), v54.MulAdd(v58, v31), v27.Add(v44), v27.Sub(v44), v28.Sub(v43), v28.Add(v43), v46.Sub(v48)
 		v66, v67 := v48.Add(v46), v65.Add(vf16{}).MulAdd(v58, v30)
-		v68, v69, v70, v71 := v66.Add(vf16{}).MulAdd(v58, v32), v65.MulAdd(v55, v30), v66.MulAdd(v55, v32), (*(*vf16)(unsafe.Add(constants, 640)))
+		v68, v69, v70, v71 := v58.MulAdd(v66, v32), v65.MulAdd(v55, v30), v66.MulAdd(v55, v32), (*(*vf16)(unsafe.Add(constants, 640)))
 		v72 := (*(*vf16)(unsafe.Add(constants, 704)))
 		v73, v74 := v57.Mul(v72), v72.Mul(v56)
 		v75, v76, v77, v78 := v56.MulAddEvenSubOdd(v71, v73), v57.MulAddOddSubEven(v71, v74), (*(*vf16)(unsafe.Add(constants, 768))), (*(*vf16)(unsafe.Add(constants, 832)))
@@ -1162,276 +1162,264 @@ func corex16(p, h, gains, sums unsafe.Pointer, n int) {
 		v108 := (*(*vf16)(unsafe.Add(constants, 1472)))
 		v109, v110 := v70.Mul(v108), v108.Mul(v69)
 		v111, v112, v113 := v69.MulAddEvenSubOdd(v107, v109), v70.MulAddOddSubEven(v107, v110), (*(*vu16)(unsafe.Add(constants, 1536)))
-		v114, v115 := v49.ConcatPermute(v93, v113), (*(*vu16)(unsafe.Add(constants, 1600)))
-		v116, v117 := v49.ConcatPermute(v93, v115), (*(*vu16)(unsafe.Add(constants, 1664)))
-		v118, v119 := v50.ConcatPermute(v94, v117), (*(*vu16)(unsafe.Add(constants, 1728)))
-		v120, v121 := v50.ConcatPermute(v94, v119), (*(*vu16)(unsafe.Add(constants, 1792)))
-		v122, v123 := v75.ConcatPermute(v99, v121), (*(*vu16)(unsafe.Add(constants, 1856)))
-		v124, v125 := v75.ConcatPermute(v99, v123), (*(*vu16)(unsafe.Add(constants, 1920)))
-		v126, v127 := v76.ConcatPermute(v100, v125), (*(*vu16)(unsafe.Add(constants, 1984)))
-		v128, v129 := v76.ConcatPermute(v100, v127), (*(*vu16)(unsafe.Add(constants, 2048)))
-		v130, v131 := v81.ConcatPermute(v105, v129), (*(*vu16)(unsafe.Add(constants, 2112)))
-		v132, v133 := v81.ConcatPermute(v105, v131), (*(*vu16)(unsafe.Add(constants, 2176)))
-		v134, v135 := v82.ConcatPermute(v106, v133), (*(*vu16)(unsafe.Add(constants, 2240)))
-		v136, v137 := v82.ConcatPermute(v106, v135), (*(*vu16)(unsafe.Add(constants, 2304)))
-		v138, v139 := v87.ConcatPermute(v111, v137), (*(*vu16)(unsafe.Add(constants, 2368)))
-		v140, v141 := v87.ConcatPermute(v111, v139), (*(*vu16)(unsafe.Add(constants, 2432)))
-		v142, v143 := v88.ConcatPermute(v112, v141), (*(*vu16)(unsafe.Add(constants, 2496)))
-		v144, v145 := v88.ConcatPermute(v112, v143), (*(*vu16)(unsafe.Add(constants, 2560)))
-		v146, v147 := v114.ConcatPermute(v130, v145), (*(*vu16)(unsafe.Add(constants, 2624)))
-		v148, v149 := v114.ConcatPermute(v130, v147), (*(*vu16)(unsafe.Add(constants, 2688)))
-		v150, v151 := v118.ConcatPermute(v134, v149), (*(*vu16)(unsafe.Add(constants, 2752)))
-		v152, v153 := v118.ConcatPermute(v134, v151), (*(*vu16)(unsafe.Add(constants, 2816)))
-		v154, v155 := v122.ConcatPermute(v138, v153), (*(*vu16)(unsafe.Add(constants, 2880)))
-		v156, v157 := v122.ConcatPermute(v138, v155), (*(*vu16)(unsafe.Add(constants, 2944)))
-		v158, v159 := v126.ConcatPermute(v142, v157), (*(*vu16)(unsafe.Add(constants, 3008)))
-		v160, v161 := v126.ConcatPermute(v142, v159), (*(*vu16)(unsafe.Add(constants, 3072)))
-		v162, v163 := v116.ConcatPermute(v132, v161), (*(*vu16)(unsafe.Add(constants, 3136)))
-		v164, v165 := v116.ConcatPermute(v132, v163), (*(*vu16)(unsafe.Add(constants, 3200)))
-		v166, v167 := v120.ConcatPermute(v136, v165), (*(*vu16)(unsafe.Add(constants, 3264)))
-		v168, v169 := v120.ConcatPermute(v136, v167), (*(*vu16)(unsafe.Add(constants, 3328)))
-		v170, v171 := v124.ConcatPermute(v140, v169), (*(*vu16)(unsafe.Add(constants, 3392)))
-		v172, v173 := v124.ConcatPermute(v140, v171), (*(*vu16)(unsafe.Add(constants, 3456)))
-		v174, v175 := v128.ConcatPermute(v144, v173), (*(*vu16)(unsafe.Add(constants, 3520)))
-		v176, v177 := v128.ConcatPermute(v144, v175), v146.ToBits().InterleaveLoGrouped(v154.ToBits()).BitsToFloat32()
-		v178, v179 := v146.ToBits().InterleaveHiGrouped(v154.ToBits()).BitsToFloat32(), v150.ToBits().InterleaveLoGrouped(v158.ToBits()).BitsToFloat32()
-		v180, v181 := v150.ToBits().InterleaveHiGrouped(v158.ToBits()).BitsToFloat32(), v148.ToBits().InterleaveLoGrouped(v156.ToBits()).BitsToFloat32()
-		v182, v183 := v148.ToBits().InterleaveHiGrouped(v156.ToBits()).BitsToFloat32(), v152.ToBits().InterleaveLoGrouped(v160.ToBits()).BitsToFloat32()
-		v184, v185 := v152.ToBits().InterleaveHiGrouped(v160.ToBits()).BitsToFloat32(), v162.ToBits().InterleaveLoGrouped(v170.ToBits()).BitsToFloat32()
-		v186, v187 := v162.ToBits().InterleaveHiGrouped(v170.ToBits()).BitsToFloat32(), v166.ToBits().InterleaveLoGrouped(v174.ToBits()).BitsToFloat32()
-		v188, v189 := v166.ToBits().InterleaveHiGrouped(v174.ToBits()).BitsToFloat32(), v164.ToBits().InterleaveLoGrouped(v172.ToBits()).BitsToFloat32()
-		v190, v191 := v164.ToBits().InterleaveHiGrouped(v172.ToBits()).BitsToFloat32(), v168.ToBits().InterleaveLoGrouped(v176.ToBits()).BitsToFloat32()
-		v192, v193, v194, v195, v196 := v168.ToBits().InterleaveHiGrouped(v176.ToBits()).BitsToFloat32(), v177.Add(v185), v179.Add(v187), v177.Sub(v185), v179.Sub(v187)
-		v197, v198, v199, v200 := v181.Add(v189), v183.Add(v191), v181.Sub(v189), v183.Sub(v191)
-		v201, v202, v203, v204, v205, v206, v207 := v193.Add(v197), v194.Add(v198), v193.Sub(v197), v194.Sub(v198), v195.Add(v200), v195.Sub(v200), v196.Sub(v199)
-		v208, v209, v210, v211, v212, v213, v214 := v196.Add(v199), v178.Add(v186), v180.Add(v188), v178.Sub(v186), v180.Sub(v188), v182.Add(v190), v184.Add(v192)
-		v215, v216, v217, v218, v219, v220 := v182.Sub(v190), v184.Sub(v192), v209.Add(v213), v210.Add(v214), v209.Sub(v213), v210.Sub(v214)
-		v221, v222, v223, v224, v225, v226, v227 := v211.Add(v216), v211.Sub(v216), v212.Sub(v215), v212.Add(v215), v201.Add(v217), v202.Add(v218), v201.Sub(v217)
-		v228, v229, v230 := v202.Sub(v218), v221.Add(v223), v223.Sub(v221)
-		v231, v232, v233, v234 := v229.Add(vf16{}).MulAdd(v55, v205), v230.Add(vf16{}).MulAdd(v55, v207), v229.MulAdd(v58, v205), v230.MulAdd(v58, v207)
-		v235, v236, v237, v238, v239, v240 := v203.Add(v220), v203.Sub(v220), v204.Sub(v219), v204.Add(v219), v222.Sub(v224), v224.Add(v222)
-		v241, v242, v243, v244 := v239.Add(vf16{}).MulAdd(v58, v206), v58.MulAdd(v240, v208), v239.MulAdd(v55, v206), v240.MulAdd(v55, v208)
-		v245, v246 := (*(*vf16)(unsafe.Add(constants, 3584))), (*(*vf16)(unsafe.Add(constants, 3648)))
-		v247, v248 := v232.Mul(v246), v246.Mul(v231)
-		v249, v250, v251 := v231.MulAddEvenSubOdd(v245, v247), v232.MulAddOddSubEven(v245, v248), (*(*vf16)(unsafe.Add(constants, 3712)))
-		v252 := (*(*vf16)(unsafe.Add(constants, 3776)))
-		v253, v254 := v237.Mul(v252), v252.Mul(v235)
-		v255, v256, v257 := v235.MulAddEvenSubOdd(v251, v253), v237.MulAddOddSubEven(v251, v254), (*(*vf16)(unsafe.Add(constants, 3840)))
-		v258 := (*(*vf16)(unsafe.Add(constants, 3904)))
-		v259, v260 := v242.Mul(v258), v258.Mul(v241)
-		v261, v262, v263 := v241.MulAddEvenSubOdd(v257, v259), v242.MulAddOddSubEven(v257, v260), (*(*vf16)(unsafe.Add(constants, 3968)))
-		v264 := (*(*vf16)(unsafe.Add(constants, 4032)))
-		v265, v266 := v228.Mul(v264), v264.Mul(v227)
-		v267, v268, v269 := v227.MulAddEvenSubOdd(v263, v265), v228.MulAddOddSubEven(v263, v266), (*(*vf16)(unsafe.Add(constants, 4096)))
-		v270 := (*(*vf16)(unsafe.Add(constants, 4160)))
-		v271, v272 := v234.Mul(v270), v270.Mul(v233)
-		v273, v274, v275 := v233.MulAddEvenSubOdd(v269, v271), v234.MulAddOddSubEven(v269, v272), (*(*vf16)(unsafe.Add(constants, 4224)))
-		v276 := (*(*vf16)(unsafe.Add(constants, 4288)))
-		v277, v278 := v238.Mul(v276), v276.Mul(v236)
-		v279, v280, v281 := v236.MulAddEvenSubOdd(v275, v277), v238.MulAddOddSubEven(v275, v278), (*(*vf16)(unsafe.Add(constants, 4352)))
-		v282 := (*(*vf16)(unsafe.Add(constants, 4416)))
-		v283, v284 := v244.Mul(v282), v282.Mul(v243)
-		v285, v286, v287 := v243.MulAddEvenSubOdd(v281, v283), v244.MulAddOddSubEven(v281, v284), v225.ToBits().InterleaveLoGrouped(v249.ToBits()).BitsToFloat32()
-		v288, v289 := v225.ToBits().InterleaveHiGrouped(v249.ToBits()).BitsToFloat32(), v226.ToBits().InterleaveLoGrouped(v250.ToBits()).BitsToFloat32()
-		v290, v291 := v226.ToBits().InterleaveHiGrouped(v250.ToBits()).BitsToFloat32(), v287.Add(v288)
-		v292, v293, v294, v295 := v289.Add(v290), v287.Sub(v288), v289.Sub(v290), v255.ToBits().InterleaveLoGrouped(v261.ToBits()).BitsToFloat32()
-		v296, v297 := v255.ToBits().InterleaveHiGrouped(v261.ToBits()).BitsToFloat32(), v256.ToBits().InterleaveLoGrouped(v262.ToBits()).BitsToFloat32()
-		v298, v299 := v256.ToBits().InterleaveHiGrouped(v262.ToBits()).BitsToFloat32(), v295.Add(v296)
-		v300, v301, v302, v303 := v297.Add(v298), v295.Sub(v296), v297.Sub(v298), v267.ToBits().InterleaveLoGrouped(v273.ToBits()).BitsToFloat32()
-		v304, v305 := v267.ToBits().InterleaveHiGrouped(v273.ToBits()).BitsToFloat32(), v268.ToBits().InterleaveLoGrouped(v274.ToBits()).BitsToFloat32()
-		v306, v307 := v268.ToBits().InterleaveHiGrouped(v274.ToBits()).BitsToFloat32(), v303.Add(v304)
-		v308, v309, v310, v311 := v305.Add(v306), v303.Sub(v304), v305.Sub(v306), v279.ToBits().InterleaveLoGrouped(v285.ToBits()).BitsToFloat32()
-		v312, v313 := v279.ToBits().InterleaveHiGrouped(v285.ToBits()).BitsToFloat32(), v280.ToBits().InterleaveLoGrouped(v286.ToBits()).BitsToFloat32()
-		v314, v315 := v280.ToBits().InterleaveHiGrouped(v286.ToBits()).BitsToFloat32(), v311.Add(v312)
-		v316, v317, v318, v319, v320 := v313.Add(v314), v311.Sub(v312), v313.Sub(v314), v291.Add(v293), v292.Add(v294)
-		v321, v322 := v319.Add(v299), v320.Add(v300)
-		v323, v324 := v321.Add(v301), v322.Add(v302)
-		v325, v326 := v323.Add(v307), v324.Add(v308)
-		v327, v328 := v325.Add(v309), v326.Add(v310)
-		v329, v330 := v327.Add(v315), v328.Add(v316)
-		v331, v332, v333, v334 := v329.Add(v317), v330.Add(v318), (*(*vf16)(sums)), (*(*vf16)(unsafe.Add(sums, 64)))
-		v335, v336 := v331.Add(v333), v332.Add(v334)
-		(*(*vf16)(sums)), (*(*vf16)(unsafe.Add(sums, 64))) = v335, v336
-		v337 := v292.Mul(v292)
-		v338, v339, v340 := v291.Add(vf16{}).MulAdd(v291, v337), (*(*vf16)(h)), (*(*vf16)(unsafe.Add(h, 64)))
-		v341, v342 := v292.Mul(v340), v340.Mul(v291)
-		v343, v344, v345 := v291.MulAddEvenSubOdd(v339, v341), v292.MulAddOddSubEven(v339, v342), (*(*vf16)(gains))
-		v346 := v345.Mul(v338)
-		v347, v348 := v346.Mul(v345), v294.Mul(v294)
-		v349, v350, v351 := v293.Add(vf16{}).MulAdd(v293, v348), (*(*vf16)(unsafe.Add(h, 128))), (*(*vf16)(unsafe.Add(h, 192)))
-		v352, v353 := v294.Mul(v351), v351.Mul(v293)
-		v354, v355, v356 := v293.MulAddEvenSubOdd(v350, v352), v294.MulAddOddSubEven(v350, v353), (*(*vf16)(unsafe.Add(gains, 64)))
-		v357 := v356.Mul(v349)
-		v358, v359 := v357.Mul(v356), v338.Add(v349)
-		v360, v361 := v347.Add(v358), v300.Mul(v300)
-		v362, v363, v364 := v299.Add(vf16{}).MulAdd(v299, v361), (*(*vf16)(unsafe.Add(h, 256))), (*(*vf16)(unsafe.Add(h, 320)))
-		v365, v366 := v300.Mul(v364), v364.Mul(v299)
-		v367, v368, v369 := v299.MulAddEvenSubOdd(v363, v365), v300.MulAddOddSubEven(v363, v366), (*(*vf16)(unsafe.Add(gains, 128)))
-		v370 := v369.Mul(v362)
-		v371, v372 := v370.Mul(v369), v359.Add(v362)
-		v373, v374 := v360.Add(v371), v302.Mul(v302)
-		v375, v376, v377 := v301.Add(vf16{}).MulAdd(v301, v374), (*(*vf16)(unsafe.Add(h, 384))), (*(*vf16)(unsafe.Add(h, 448)))
-		v378, v379 := v302.Mul(v377), v377.Mul(v301)
-		v380, v381, v382 := v301.MulAddEvenSubOdd(v376, v378), v302.MulAddOddSubEven(v376, v379), (*(*vf16)(unsafe.Add(gains, 192)))
-		v383 := v382.Mul(v375)
-		v384, v385 := v383.Mul(v382), v372.Add(v375)
-		v386, v387 := v373.Add(v384), v308.Mul(v308)
-		v388, v389, v390 := v307.Add(vf16{}).MulAdd(v307, v387), (*(*vf16)(unsafe.Add(h, 512))), (*(*vf16)(unsafe.Add(h, 576)))
-		v391, v392 := v308.Mul(v390), v390.Mul(v307)
-		v393, v394, v395 := v307.MulAddEvenSubOdd(v389, v391), v308.MulAddOddSubEven(v389, v392), (*(*vf16)(unsafe.Add(gains, 256)))
-		v396 := v395.Mul(v388)
-		v397, v398 := v396.Mul(v395), v385.Add(v388)
-		v399, v400 := v386.Add(v397), v310.Mul(v310)
-		v401, v402, v403 := v309.Add(vf16{}).MulAdd(v309, v400), (*(*vf16)(unsafe.Add(h, 640))), (*(*vf16)(unsafe.Add(h, 704)))
-		v404, v405 := v310.Mul(v403), v403.Mul(v309)
-		v406, v407, v408 := v309.MulAddEvenSubOdd(v402, v404), v310.MulAddOddSubEven(v402, v405), (*(*vf16)(unsafe.Add(gains, 320)))
-		v409 := v408.Mul(v401)
-		v410, v411 := v409.Mul(v408), v398.Add(v401)
-		v412, v413 := v399.Add(v410), v316.Mul(v316)
-		v414, v415, v416 := v315.Add(vf16{}).MulAdd(v315, v413), (*(*vf16)(unsafe.Add(h, 768))), (*(*vf16)(unsafe.Add(h, 832)))
-		v417, v418 := v316.Mul(v416), v416.Mul(v315)
-		v419, v420, v421 := v315.MulAddEvenSubOdd(v415, v417), v316.MulAddOddSubEven(v415, v418), (*(*vf16)(unsafe.Add(gains, 384)))
-		v422 := v421.Mul(v414)
-		v423, v424 := v422.Mul(v421), v411.Add(v414)
-		v425, v426 := v412.Add(v423), v318.Mul(v318)
-		v427, v428, v429 := v317.Add(vf16{}).MulAdd(v317, v426), (*(*vf16)(unsafe.Add(h, 896))), (*(*vf16)(unsafe.Add(h, 960)))
-		v430, v431 := v318.Mul(v429), v429.Mul(v317)
-		v432, v433, v434 := v317.MulAddEvenSubOdd(v428, v430), v318.MulAddOddSubEven(v428, v431), (*(*vf16)(unsafe.Add(gains, 448)))
-		v435 := v434.Mul(v427)
-		v436, v437 := v435.Mul(v434), v424.Add(v427)
-		v438, v439, v440 := v425.Add(v436), (*(*vf16)(unsafe.Add(sums, 256))), (*(*vf16)(unsafe.Add(sums, 320)))
-		v441, v442 := v437.Add(v439), v438.Add(v440)
-		(*(*vf16)(unsafe.Add(sums, 256))), (*(*vf16)(unsafe.Add(sums, 320))) = v441, v442
-		v443, v444 := v343.Add(v354), v344.Add(v355)
-		v445, v446 := v443.Add(v367), v444.Add(v368)
-		v447, v448 := v445.Add(v380), v446.Add(v381)
-		v449, v450 := v447.Add(v393), v448.Add(v394)
-		v451, v452 := v449.Add(v406), v450.Add(v407)
-		v453, v454 := v451.Add(v419), v452.Add(v420)
-		v455, v456, v457, v458 := v453.Add(v432), v454.Add(v433), (*(*vf16)(unsafe.Add(sums, 128))), (*(*vf16)(unsafe.Add(sums, 192)))
-		v459, v460 := v455.Add(v457), v456.Add(v458)
-		(*(*vf16)(unsafe.Add(sums, 128))), (*(*vf16)(unsafe.Add(sums, 192))) = v459, v460
-		v461, v462, v463, v464 := v420.Add(v433), v419.Add(v432), v420.Sub(v433), v419.Sub(v432)
-		v465, v466 := v462.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v464), v462.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v464)
-		v467, v468, v469, v470 := v461.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v463), v461.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v463), v394.Add(v407), v393.Add(v406)
-		v471, v472 := v394.Sub(v407), v393.Sub(v406)
-		v473, v474 := v470.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v472), v470.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v472)
-		v475, v476, v477, v478 := v469.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v471), v469.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v471), v368.Add(v381), v367.Add(v380)
-		v479, v480 := v368.Sub(v381), v367.Sub(v380)
-		v481, v482 := v478.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v480), v478.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v480)
-		v483, v484, v485, v486 := v477.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v479), v477.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v479), v344.Add(v355), v343.Add(v354)
-		v487, v488 := v344.Sub(v355), v343.Sub(v354)
-		v489, v490 := v486.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v488), v486.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v488)
-		v491, v492 := v485.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v487), v485.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v487)
-		v493, v494 := (*(*vf16)(unsafe.Add(constants, 4480))), (*(*vf16)(unsafe.Add(constants, 4544)))
-		v495, v496 := v466.Mul(v494), v494.Mul(v468)
-		v497, v498, v499 := v468.MulAddEvenSubOdd(v493, v495), v466.MulAddOddSubEven(v493, v496), (*(*vf16)(unsafe.Add(constants, 4608)))
-		v500 := (*(*vf16)(unsafe.Add(constants, 4672)))
-		v501, v502 := v465.Mul(v500), v500.Mul(v467)
-		v503, v504, v505 := v467.MulAddEvenSubOdd(v499, v501), v465.MulAddOddSubEven(v499, v502), (*(*vf16)(unsafe.Add(constants, 4736)))
-		v506 := (*(*vf16)(unsafe.Add(constants, 4800)))
-		v507, v508 := v474.Mul(v506), v506.Mul(v476)
-		v509, v510, v511 := v476.MulAddEvenSubOdd(v505, v507), v474.MulAddOddSubEven(v505, v508), (*(*vf16)(unsafe.Add(constants, 4864)))
-		v512 := (*(*vf16)(unsafe.Add(constants, 4928)))
-		v513, v514 := v473.Mul(v512), v512.Mul(v475)
-		v515, v516, v517 := v475.MulAddEvenSubOdd(v511, v513), v473.MulAddOddSubEven(v511, v514), (*(*vf16)(unsafe.Add(constants, 4992)))
-		v518 := (*(*vf16)(unsafe.Add(constants, 5056)))
-		v519, v520 := v482.Mul(v518), v518.Mul(v484)
-		v521, v522, v523 := v484.MulAddEvenSubOdd(v517, v519), v482.MulAddOddSubEven(v517, v520), (*(*vf16)(unsafe.Add(constants, 5120)))
-		v524 := (*(*vf16)(unsafe.Add(constants, 5184)))
-		v525, v526 := v481.Mul(v524), v524.Mul(v483)
-		v527, v528, v529 := v483.MulAddEvenSubOdd(v523, v525), v481.MulAddOddSubEven(v523, v526), (*(*vf16)(unsafe.Add(constants, 5248)))
-		v530 := (*(*vf16)(unsafe.Add(constants, 5312)))
-		v531, v532 := v490.Mul(v530), v530.Mul(v492)
-		v533, v534, v535, v536, v537 := v492.MulAddEvenSubOdd(v529, v531), v490.MulAddOddSubEven(v529, v532), v491.Add(v515), v489.Add(v516), v491.Sub(v515)
-		v538, v539, v540, v541, v542 := v489.Sub(v516), v527.Add(v503), v528.Add(v504), v527.Sub(v503), v528.Sub(v504)
-		v543, v544, v545, v546, v547, v548, v549 := v535.Add(v539), v536.Add(v540), v535.Sub(v539), v536.Sub(v540), v537.Add(v542), v537.Sub(v542), v538.Sub(v541)
-		v550, v551, v552, v553, v554, v555, v556 := v538.Add(v541), v533.Add(v509), v534.Add(v510), v533.Sub(v509), v534.Sub(v510), v521.Add(v497), v522.Add(v498)
-		v557, v558, v559, v560, v561, v562 := v521.Sub(v497), v522.Sub(v498), v551.Add(v555), v552.Add(v556), v551.Sub(v555), v552.Sub(v556)
-		v563, v564, v565, v566, v567, v568, v569 := v553.Add(v558), v553.Sub(v558), v554.Sub(v557), v554.Add(v557), v543.Add(v559), v544.Add(v560), v543.Sub(v559)
-		v570, v571, v572, v573 := v544.Sub(v560), v563.Add(v565), v565.Sub(v563), *(*vf16)(unsafe.Add(constants, 512))
-		v574, v575, v576 := v571.Add(vf16{}).MulAdd(v573, v547), v572.Add(vf16{}).MulAdd(v573, v549), *(*vf16)(unsafe.Add(constants, 576))
-		v577, v578, v579, v580, v581, v582 := v571.MulAdd(v576, v547), v572.MulAdd(v576, v549), v545.Add(v562), v545.Sub(v562), v546.Sub(v561), v546.Add(v561)
-		v583, v584 := v564.Sub(v566), v566.Add(v564)
-		v585, v586, v587, v588 := v583.Add(vf16{}).MulAdd(v576, v548), v584.Add(vf16{}).MulAdd(v576, v550), v583.MulAdd(v573, v548), v584.MulAdd(v573, v550)
-		v589, v590 := v582.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v588), v582.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v588)
-		v591, v592 := v580.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v587), v580.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v587)
-		v593, v594 := v570.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v578), v570.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v578)
-		v595, v596 := v569.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v577), v569.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v577)
-		v597, v598 := v581.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v586), v581.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v586)
-		v599, v600 := v579.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v585), v579.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v585)
-		v601, v602 := v568.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v575), v568.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v575)
-		v603, v604 := v567.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v574), v567.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v574)
-		v605 := (*(*vu16)(unsafe.Add(constants, 5376)))
-		v606, v607 := v594.ConcatPermute(v590, v605), (*(*vu16)(unsafe.Add(constants, 5440)))
-		v608, v609 := v594.ConcatPermute(v590, v607), (*(*vu16)(unsafe.Add(constants, 5504)))
-		v610, v611 := v596.ConcatPermute(v592, v609), (*(*vu16)(unsafe.Add(constants, 5568)))
-		v612, v613 := v596.ConcatPermute(v592, v611), (*(*vu16)(unsafe.Add(constants, 5632)))
-		v614, v615 := v593.ConcatPermute(v589, v613), (*(*vu16)(unsafe.Add(constants, 5696)))
-		v616, v617 := v593.ConcatPermute(v589, v615), (*(*vu16)(unsafe.Add(constants, 5760)))
-		v618, v619 := v595.ConcatPermute(v591, v617), (*(*vu16)(unsafe.Add(constants, 5824)))
-		v620, v621 := v595.ConcatPermute(v591, v619), (*(*vu16)(unsafe.Add(constants, 5888)))
-		v622, v623 := v602.ConcatPermute(v598, v621), (*(*vu16)(unsafe.Add(constants, 5952)))
-		v624, v625 := v602.ConcatPermute(v598, v623), (*(*vu16)(unsafe.Add(constants, 6016)))
-		v626, v627 := v604.ConcatPermute(v600, v625), (*(*vu16)(unsafe.Add(constants, 6080)))
-		v628, v629 := v604.ConcatPermute(v600, v627), (*(*vu16)(unsafe.Add(constants, 6144)))
-		v630, v631 := v601.ConcatPermute(v597, v629), (*(*vu16)(unsafe.Add(constants, 6208)))
-		v632, v633 := v601.ConcatPermute(v597, v631), (*(*vu16)(unsafe.Add(constants, 6272)))
-		v634, v635 := v603.ConcatPermute(v599, v633), (*(*vu16)(unsafe.Add(constants, 6336)))
-		v636, v637 := v603.ConcatPermute(v599, v635), (*(*vu16)(unsafe.Add(constants, 6400)))
-		v638, v639 := v624.ConcatPermute(v608, v637), (*(*vu16)(unsafe.Add(constants, 6464)))
-		v640, v641 := v624.ConcatPermute(v608, v639), (*(*vu16)(unsafe.Add(constants, 6528)))
-		v642, v643 := v628.ConcatPermute(v612, v641), (*(*vu16)(unsafe.Add(constants, 6592)))
-		v644, v645 := v628.ConcatPermute(v612, v643), (*(*vu16)(unsafe.Add(constants, 6656)))
-		v646, v647 := v632.ConcatPermute(v616, v645), (*(*vu16)(unsafe.Add(constants, 6720)))
-		v648, v649 := v632.ConcatPermute(v616, v647), (*(*vu16)(unsafe.Add(constants, 6784)))
-		v650, v651 := v636.ConcatPermute(v620, v649), (*(*vu16)(unsafe.Add(constants, 6848)))
-		v652, v653 := v636.ConcatPermute(v620, v651), (*(*vu16)(unsafe.Add(constants, 6912)))
-		v654, v655 := v622.ConcatPermute(v606, v653), (*(*vu16)(unsafe.Add(constants, 6976)))
-		v656, v657 := v622.ConcatPermute(v606, v655), (*(*vu16)(unsafe.Add(constants, 7040)))
-		v658, v659 := v626.ConcatPermute(v610, v657), (*(*vu16)(unsafe.Add(constants, 7104)))
-		v660, v661 := v626.ConcatPermute(v610, v659), (*(*vu16)(unsafe.Add(constants, 7168)))
-		v662, v663 := v630.ConcatPermute(v614, v661), (*(*vu16)(unsafe.Add(constants, 7232)))
-		v664, v665 := v630.ConcatPermute(v614, v663), (*(*vu16)(unsafe.Add(constants, 7296)))
-		v666, v667 := v634.ConcatPermute(v618, v665), (*(*vu16)(unsafe.Add(constants, 7360)))
-		v668, v669, v670 := v634.ConcatPermute(v618, v667), (*(*vf16)(unsafe.Add(constants, 7424))), (*(*vf16)(unsafe.Add(constants, 7488)))
-		v671, v672 := v640.Mul(v670), v670.Mul(v644)
-		v673, v674, v675 := v644.MulAddEvenSubOdd(v669, v671), v640.MulAddOddSubEven(v669, v672), (*(*vf16)(unsafe.Add(constants, 7552)))
-		v676 := (*(*vf16)(unsafe.Add(constants, 7616)))
-		v677, v678 := v648.Mul(v676), v676.Mul(v652)
-		v679, v680, v681 := v652.MulAddEvenSubOdd(v675, v677), v648.MulAddOddSubEven(v675, v678), (*(*vf16)(unsafe.Add(constants, 7680)))
-		v682 := (*(*vf16)(unsafe.Add(constants, 7744)))
-		v683, v684 := v656.Mul(v682), v682.Mul(v660)
-		v685, v686, v687 := v660.MulAddEvenSubOdd(v681, v683), v656.MulAddOddSubEven(v681, v684), (*(*vf16)(unsafe.Add(constants, 7808)))
-		v688 := (*(*vf16)(unsafe.Add(constants, 7872)))
-		v689, v690 := v664.Mul(v688), v688.Mul(v668)
-		v691, v692, v693 := v668.MulAddEvenSubOdd(v687, v689), v664.MulAddOddSubEven(v687, v690), (*(*vf16)(unsafe.Add(constants, 7936)))
-		v694 := (*(*vf16)(unsafe.Add(constants, 8000)))
-		v695, v696 := v638.Mul(v694), v694.Mul(v642)
-		v697, v698, v699 := v642.MulAddEvenSubOdd(v693, v695), v638.MulAddOddSubEven(v693, v696), (*(*vf16)(unsafe.Add(constants, 8064)))
-		v700 := (*(*vf16)(unsafe.Add(constants, 8128)))
-		v701, v702 := v646.Mul(v700), v700.Mul(v650)
-		v703, v704, v705 := v650.MulAddEvenSubOdd(v699, v701), v646.MulAddOddSubEven(v699, v702), (*(*vf16)(unsafe.Add(constants, 8192)))
-		v706 := (*(*vf16)(unsafe.Add(constants, 8256)))
-		v707, v708 := v654.Mul(v706), v706.Mul(v658)
-		v709, v710, v711, v712, v713 := v658.MulAddEvenSubOdd(v705, v707), v654.MulAddOddSubEven(v705, v708), v666.Add(v691), v662.Add(v692), v666.Sub(v691)
-		v714, v715, v716, v717, v718 := v662.Sub(v692), v703.Add(v679), v704.Add(v680), v703.Sub(v679), v704.Sub(v680)
-		v719, v720, v721, v722, v723, v724, v725 := v711.Add(v715), v712.Add(v716), v711.Sub(v715), v712.Sub(v716), v713.Add(v718), v713.Sub(v718), v714.Sub(v717)
-		v726, v727, v728, v729, v730, v731, v732 := v714.Add(v717), v709.Add(v685), v710.Add(v686), v709.Sub(v685), v710.Sub(v686), v697.Add(v673), v698.Add(v674)
-		v733, v734, v735, v736, v737, v738 := v697.Sub(v673), v698.Sub(v674), v727.Add(v731), v728.Add(v732), v727.Sub(v731), v728.Sub(v732)
-		v739, v740, v741, v742, v743, v744, v745 := v729.Add(v734), v729.Sub(v734), v730.Sub(v733), v730.Add(v733), v719.Add(v735), v720.Add(v736), v719.Sub(v735)
-		v746, v747, v748 := v720.Sub(v736), v739.Add(v741), v741.Sub(v739)
-		v749, v750, v751, v752 := v747.Add(vf16{}).MulAdd(v573, v723), v748.Add(vf16{}).MulAdd(v573, v725), v747.MulAdd(v576, v723), v748.MulAdd(v576, v725)
-		v753, v754, v755, v756, v757, v758 := v721.Add(v738), v721.Sub(v738), v722.Sub(v737), v722.Add(v737), v740.Sub(v742), v742.Add(v740)
-		v759, v760, v761, v762 := v757.Add(vf16{}).MulAdd(v576, v724), v576.MulAdd(v758, v726), v757.MulAdd(v573, v724), v758.MulAdd(v573, v726)
-		(*(*vf16)(unsafe.Add(p, 896))), (*(*vf16)(unsafe.Add(p, 960))) = v762, v761
-		(*(*vf16)(unsafe.Add(p, 768))), (*(*vf16)(unsafe.Add(p, 832))) = v756, v754
-		(*(*vf16)(unsafe.Add(p, 640))), (*(*vf16)(unsafe.Add(p, 704))) = v752, v751
-		(*(*vf16)(unsafe.Add(p, 512))), (*(*vf16)(unsafe.Add(p, 576))) = v746, v745
-		(*(*vf16)(unsafe.Add(p, 384))), (*(*vf16)(unsafe.Add(p, 448))) = v760, v759
-		(*(*vf16)(unsafe.Add(p, 256))), (*(*vf16)(unsafe.Add(p, 320))) = v755, v753
-		(*(*vf16)(unsafe.Add(p, 128))), (*(*vf16)(unsafe.Add(p, 192))) = v750, v749
-		(*(*vf16)(p)), (*(*vf16)(unsafe.Add(p, 64))) = v744, v743
+		v114, v115 := v49.ConcatPermute(v81, v113), (*(*vu16)(unsafe.Add(constants, 1600)))
+		v116, v117 := v49.ConcatPermute(v81, v115), (*(*vu16)(unsafe.Add(constants, 1664)))
+		v118, v119 := v50.ConcatPermute(v82, v117), (*(*vu16)(unsafe.Add(constants, 1728)))
+		v120, v121 := v50.ConcatPermute(v82, v119), (*(*vu16)(unsafe.Add(constants, 1792)))
+		v122, v123 := v75.ConcatPermute(v87, v121), (*(*vu16)(unsafe.Add(constants, 1856)))
+		v124, v125 := v75.ConcatPermute(v87, v123), (*(*vu16)(unsafe.Add(constants, 1920)))
+		v126, v127 := v76.ConcatPermute(v88, v125), (*(*vu16)(unsafe.Add(constants, 1984)))
+		v128, v129 := v76.ConcatPermute(v88, v127), (*(*vu16)(unsafe.Add(constants, 2048)))
+		v130, v131 := v114.ConcatPermute(v122, v129), (*(*vu16)(unsafe.Add(constants, 2112)))
+		v132, v133 := v114.ConcatPermute(v122, v131), (*(*vu16)(unsafe.Add(constants, 2176)))
+		v134, v135 := v118.ConcatPermute(v126, v133), (*(*vu16)(unsafe.Add(constants, 2240)))
+		v136, v137 := v118.ConcatPermute(v126, v135), (*(*vu16)(unsafe.Add(constants, 2304)))
+		v138, v139 := v116.ConcatPermute(v124, v137), (*(*vu16)(unsafe.Add(constants, 2368)))
+		v140, v141 := v116.ConcatPermute(v124, v139), (*(*vu16)(unsafe.Add(constants, 2432)))
+		v142, v143 := v120.ConcatPermute(v128, v141), (*(*vu16)(unsafe.Add(constants, 2496)))
+		v144, v145, v146, v147, v148, v149 := v120.ConcatPermute(v128, v143), v130.Add(v138), v134.Add(v142), v130.Sub(v138), v134.Sub(v142), v132.Add(v140)
+		v150, v151, v152, v153 := v136.Add(v144), v132.Sub(v140), v136.Sub(v144), v145.Add(v149)
+		v154, v155, v156, v157, v158, v159, v160 := v146.Add(v150), v145.Sub(v149), v146.Sub(v150), v147.Add(v152), v147.Sub(v152), v148.Sub(v151), v148.Add(v151)
+		v161, v162 := (*(*vf16)(unsafe.Add(constants, 2560))), (*(*vf16)(unsafe.Add(constants, 2624)))
+		v163, v164 := v159.Mul(v162), v162.Mul(v157)
+		v165, v166, v167 := v157.MulAddEvenSubOdd(v161, v163), v159.MulAddOddSubEven(v161, v164), (*(*vf16)(unsafe.Add(constants, 2688)))
+		v168 := (*(*vf16)(unsafe.Add(constants, 2752)))
+		v169, v170 := v156.Mul(v168), v168.Mul(v155)
+		v171, v172, v173 := v155.MulAddEvenSubOdd(v167, v169), v156.MulAddOddSubEven(v167, v170), (*(*vf16)(unsafe.Add(constants, 2816)))
+		v174 := (*(*vf16)(unsafe.Add(constants, 2880)))
+		v175, v176 := v160.Mul(v174), v174.Mul(v158)
+		v177, v178, v179 := v158.MulAddEvenSubOdd(v173, v175), v160.MulAddOddSubEven(v173, v176), (*(*vu16)(unsafe.Add(constants, 2944)))
+		v180, v181 := v93.ConcatPermute(v105, v179), (*(*vu16)(unsafe.Add(constants, 3008)))
+		v182, v183 := v93.ConcatPermute(v105, v181), (*(*vu16)(unsafe.Add(constants, 3072)))
+		v184, v185 := v94.ConcatPermute(v106, v183), (*(*vu16)(unsafe.Add(constants, 3136)))
+		v186, v187 := v94.ConcatPermute(v106, v185), (*(*vu16)(unsafe.Add(constants, 3200)))
+		v188, v189 := v99.ConcatPermute(v111, v187), (*(*vu16)(unsafe.Add(constants, 3264)))
+		v190, v191 := v99.ConcatPermute(v111, v189), (*(*vu16)(unsafe.Add(constants, 3328)))
+		v192, v193 := v100.ConcatPermute(v112, v191), (*(*vu16)(unsafe.Add(constants, 3392)))
+		v194, v195 := v100.ConcatPermute(v112, v193), (*(*vu16)(unsafe.Add(constants, 3456)))
+		v196, v197 := v180.ConcatPermute(v188, v195), (*(*vu16)(unsafe.Add(constants, 3520)))
+		v198, v199 := v180.ConcatPermute(v188, v197), (*(*vu16)(unsafe.Add(constants, 3584)))
+		v200, v201 := v184.ConcatPermute(v192, v199), (*(*vu16)(unsafe.Add(constants, 3648)))
+		v202, v203 := v184.ConcatPermute(v192, v201), (*(*vu16)(unsafe.Add(constants, 3712)))
+		v204, v205 := v182.ConcatPermute(v190, v203), (*(*vu16)(unsafe.Add(constants, 3776)))
+		v206, v207 := v182.ConcatPermute(v190, v205), (*(*vu16)(unsafe.Add(constants, 3840)))
+		v208, v209 := v186.ConcatPermute(v194, v207), (*(*vu16)(unsafe.Add(constants, 3904)))
+		v210, v211, v212, v213, v214, v215 := v186.ConcatPermute(v194, v209), v196.Add(v204), v200.Add(v208), v196.Sub(v204), v200.Sub(v208), v198.Add(v206)
+		v216, v217, v218, v219 := v202.Add(v210), v198.Sub(v206), v202.Sub(v210), v211.Add(v215)
+		v220, v221, v222, v223, v224, v225, v226 := v212.Add(v216), v211.Sub(v215), v212.Sub(v216), v213.Add(v218), v213.Sub(v218), v214.Sub(v217), v214.Add(v217)
+		v227, v228 := (*(*vf16)(unsafe.Add(constants, 3968))), (*(*vf16)(unsafe.Add(constants, 4032)))
+		v229, v230 := v225.Mul(v228), v228.Mul(v223)
+		v231, v232, v233 := v223.MulAddEvenSubOdd(v227, v229), v225.MulAddOddSubEven(v227, v230), (*(*vf16)(unsafe.Add(constants, 4096)))
+		v234 := (*(*vf16)(unsafe.Add(constants, 4160)))
+		v235, v236 := v222.Mul(v234), v234.Mul(v221)
+		v237, v238, v239 := v221.MulAddEvenSubOdd(v233, v235), v222.MulAddOddSubEven(v233, v236), (*(*vf16)(unsafe.Add(constants, 4224)))
+		v240 := (*(*vf16)(unsafe.Add(constants, 4288)))
+		v241, v242 := v226.Mul(v240), v240.Mul(v224)
+		v243, v244, v245 := v224.MulAddEvenSubOdd(v239, v241), v226.MulAddOddSubEven(v239, v242), v153.ToBits().InterleaveLoGrouped(v171.ToBits()).BitsToFloat32()
+		v246, v247 := v153.ToBits().InterleaveHiGrouped(v171.ToBits()).BitsToFloat32(), v154.ToBits().InterleaveLoGrouped(v172.ToBits()).BitsToFloat32()
+		v248, v249 := v154.ToBits().InterleaveHiGrouped(v172.ToBits()).BitsToFloat32(), v165.ToBits().InterleaveLoGrouped(v177.ToBits()).BitsToFloat32()
+		v250, v251 := v165.ToBits().InterleaveHiGrouped(v177.ToBits()).BitsToFloat32(), v166.ToBits().InterleaveLoGrouped(v178.ToBits()).BitsToFloat32()
+		v252, v253 := v166.ToBits().InterleaveHiGrouped(v178.ToBits()).BitsToFloat32(), v245.ToBits().InterleaveLoGrouped(v249.ToBits()).BitsToFloat32()
+		v254, v255 := v245.ToBits().InterleaveHiGrouped(v249.ToBits()).BitsToFloat32(), v247.ToBits().InterleaveLoGrouped(v251.ToBits()).BitsToFloat32()
+		v256, v257 := v247.ToBits().InterleaveHiGrouped(v251.ToBits()).BitsToFloat32(), v246.ToBits().InterleaveLoGrouped(v250.ToBits()).BitsToFloat32()
+		v258, v259 := v246.ToBits().InterleaveHiGrouped(v250.ToBits()).BitsToFloat32(), v248.ToBits().InterleaveLoGrouped(v252.ToBits()).BitsToFloat32()
+		v260, v261, v262, v263, v264 := v248.ToBits().InterleaveHiGrouped(v252.ToBits()).BitsToFloat32(), v253.Add(v257), v255.Add(v259), v253.Sub(v257), v255.Sub(v259)
+		v265, v266, v267, v268 := v254.Add(v258), v256.Add(v260), v254.Sub(v258), v256.Sub(v260)
+		v269, v270, v271, v272, v273, v274, v275 := v261.Add(v265), v262.Add(v266), v261.Sub(v265), v262.Sub(v266), v263.Add(v268), v263.Sub(v268), v264.Sub(v267)
+		v276, v277 := v264.Add(v267), v219.ToBits().InterleaveLoGrouped(v237.ToBits()).BitsToFloat32()
+		v278, v279 := v219.ToBits().InterleaveHiGrouped(v237.ToBits()).BitsToFloat32(), v220.ToBits().InterleaveLoGrouped(v238.ToBits()).BitsToFloat32()
+		v280, v281 := v220.ToBits().InterleaveHiGrouped(v238.ToBits()).BitsToFloat32(), v231.ToBits().InterleaveLoGrouped(v243.ToBits()).BitsToFloat32()
+		v282, v283 := v231.ToBits().InterleaveHiGrouped(v243.ToBits()).BitsToFloat32(), v232.ToBits().InterleaveLoGrouped(v244.ToBits()).BitsToFloat32()
+		v284, v285 := v232.ToBits().InterleaveHiGrouped(v244.ToBits()).BitsToFloat32(), v277.ToBits().InterleaveLoGrouped(v281.ToBits()).BitsToFloat32()
+		v286, v287 := v277.ToBits().InterleaveHiGrouped(v281.ToBits()).BitsToFloat32(), v279.ToBits().InterleaveLoGrouped(v283.ToBits()).BitsToFloat32()
+		v288, v289 := v279.ToBits().InterleaveHiGrouped(v283.ToBits()).BitsToFloat32(), v278.ToBits().InterleaveLoGrouped(v282.ToBits()).BitsToFloat32()
+		v290, v291 := v278.ToBits().InterleaveHiGrouped(v282.ToBits()).BitsToFloat32(), v280.ToBits().InterleaveLoGrouped(v284.ToBits()).BitsToFloat32()
+		v292, v293, v294, v295, v296 := v280.ToBits().InterleaveHiGrouped(v284.ToBits()).BitsToFloat32(), v285.Add(v289), v287.Add(v291), v285.Sub(v289), v287.Sub(v291)
+		v297, v298, v299, v300 := v286.Add(v290), v288.Add(v292), v286.Sub(v290), v288.Sub(v292)
+		v301, v302, v303, v304, v305, v306, v307 := v293.Add(v297), v294.Add(v298), v293.Sub(v297), v294.Sub(v298), v295.Add(v300), v295.Sub(v300), v296.Sub(v299)
+		v308, v309, v310 := v296.Add(v299), v269.Add(v273), v270.Add(v275)
+		v311, v312 := v309.Add(v271), v310.Add(v272)
+		v313, v314 := v311.Add(v274), v312.Add(v276)
+		v315, v316 := v313.Add(v301), v314.Add(v302)
+		v317, v318 := v315.Add(v305), v316.Add(v307)
+		v319, v320 := v317.Add(v303), v318.Add(v304)
+		v321, v322, v323, v324 := v319.Add(v306), v320.Add(v308), (*(*vf16)(sums)), (*(*vf16)(unsafe.Add(sums, 64)))
+		v325, v326 := v321.Add(v323), v322.Add(v324)
+		(*(*vf16)(sums)), (*(*vf16)(unsafe.Add(sums, 64))) = v325, v326
+		v327 := v270.Mul(v270)
+		v328, v329, v330 := v269.Add(vf16{}).MulAdd(v269, v327), (*(*vf16)(h)), (*(*vf16)(unsafe.Add(h, 64)))
+		v331, v332 := v270.Mul(v330), v330.Mul(v269)
+		v333, v334, v335 := v269.MulAddEvenSubOdd(v329, v331), v270.MulAddOddSubEven(v329, v332), (*(*vf16)(gains))
+		v336 := v335.Mul(v328)
+		v337, v338 := v336.Mul(v335), v275.Mul(v275)
+		v339, v340, v341 := v273.Add(vf16{}).MulAdd(v273, v338), (*(*vf16)(unsafe.Add(h, 128))), (*(*vf16)(unsafe.Add(h, 192)))
+		v342, v343 := v275.Mul(v341), v341.Mul(v273)
+		v344, v345, v346 := v273.MulAddEvenSubOdd(v340, v342), v275.MulAddOddSubEven(v340, v343), (*(*vf16)(unsafe.Add(gains, 64)))
+		v347 := v346.Mul(v339)
+		v348, v349 := v347.Mul(v346), v328.Add(v339)
+		v350, v351 := v337.Add(v348), v272.Mul(v272)
+		v352, v353, v354 := v271.Add(vf16{}).MulAdd(v271, v351), (*(*vf16)(unsafe.Add(h, 256))), (*(*vf16)(unsafe.Add(h, 320)))
+		v355, v356 := v272.Mul(v354), v354.Mul(v271)
+		v357, v358, v359 := v271.MulAddEvenSubOdd(v353, v355), v272.MulAddOddSubEven(v353, v356), (*(*vf16)(unsafe.Add(gains, 128)))
+		v360 := v359.Mul(v352)
+		v361, v362 := v360.Mul(v359), v349.Add(v352)
+		v363, v364 := v350.Add(v361), v276.Mul(v276)
+		v365, v366, v367 := v274.Add(vf16{}).MulAdd(v274, v364), (*(*vf16)(unsafe.Add(h, 384))), (*(*vf16)(unsafe.Add(h, 448)))
+		v368, v369 := v276.Mul(v367), v367.Mul(v274)
+		v370, v371, v372 := v274.MulAddEvenSubOdd(v366, v368), v276.MulAddOddSubEven(v366, v369), (*(*vf16)(unsafe.Add(gains, 192)))
+		v373 := v372.Mul(v365)
+		v374, v375 := v373.Mul(v372), v362.Add(v365)
+		v376, v377 := v363.Add(v374), v302.Mul(v302)
+		v378, v379, v380 := v301.Add(vf16{}).MulAdd(v301, v377), (*(*vf16)(unsafe.Add(h, 512))), (*(*vf16)(unsafe.Add(h, 576)))
+		v381, v382 := v302.Mul(v380), v380.Mul(v301)
+		v383, v384, v385 := v301.MulAddEvenSubOdd(v379, v381), v302.MulAddOddSubEven(v379, v382), (*(*vf16)(unsafe.Add(gains, 256)))
+		v386 := v385.Mul(v378)
+		v387, v388 := v386.Mul(v385), v375.Add(v378)
+		v389, v390 := v376.Add(v387), v307.Mul(v307)
+		v391, v392, v393 := v305.Add(vf16{}).MulAdd(v305, v390), (*(*vf16)(unsafe.Add(h, 640))), (*(*vf16)(unsafe.Add(h, 704)))
+		v394, v395 := v307.Mul(v393), v393.Mul(v305)
+		v396, v397, v398 := v305.MulAddEvenSubOdd(v392, v394), v307.MulAddOddSubEven(v392, v395), (*(*vf16)(unsafe.Add(gains, 320)))
+		v399 := v398.Mul(v391)
+		v400, v401 := v399.Mul(v398), v388.Add(v391)
+		v402, v403 := v389.Add(v400), v304.Mul(v304)
+		v404, v405, v406 := v303.Add(vf16{}).MulAdd(v303, v403), (*(*vf16)(unsafe.Add(h, 768))), (*(*vf16)(unsafe.Add(h, 832)))
+		v407, v408 := v304.Mul(v406), v406.Mul(v303)
+		v409, v410, v411 := v303.MulAddEvenSubOdd(v405, v407), v304.MulAddOddSubEven(v405, v408), (*(*vf16)(unsafe.Add(gains, 384)))
+		v412 := v411.Mul(v404)
+		v413, v414 := v412.Mul(v411), v401.Add(v404)
+		v415, v416 := v402.Add(v413), v308.Mul(v308)
+		v417, v418, v419 := v306.Add(vf16{}).MulAdd(v306, v416), (*(*vf16)(unsafe.Add(h, 896))), (*(*vf16)(unsafe.Add(h, 960)))
+		v420, v421 := v308.Mul(v419), v419.Mul(v306)
+		v422, v423, v424 := v306.MulAddEvenSubOdd(v418, v420), v308.MulAddOddSubEven(v418, v421), (*(*vf16)(unsafe.Add(gains, 448)))
+		v425 := v424.Mul(v417)
+		v426, v427 := v425.Mul(v424), v414.Add(v417)
+		v428, v429, v430 := v415.Add(v426), (*(*vf16)(unsafe.Add(sums, 256))), (*(*vf16)(unsafe.Add(sums, 320)))
+		v431, v432 := v427.Add(v429), v428.Add(v430)
+		(*(*vf16)(unsafe.Add(sums, 256))), (*(*vf16)(unsafe.Add(sums, 320))) = v431, v432
+		v433, v434 := v333.Add(v344), v334.Add(v345)
+		v435, v436 := v433.Add(v357), v434.Add(v358)
+		v437, v438 := v435.Add(v370), v436.Add(v371)
+		v439, v440 := v437.Add(v383), v438.Add(v384)
+		v441, v442 := v439.Add(v396), v440.Add(v397)
+		v443, v444 := v441.Add(v409), v442.Add(v410)
+		v445, v446, v447, v448 := v443.Add(v422), v444.Add(v423), (*(*vf16)(unsafe.Add(sums, 128))), (*(*vf16)(unsafe.Add(sums, 192)))
+		v449, v450 := v445.Add(v447), v446.Add(v448)
+		(*(*vf16)(unsafe.Add(sums, 128))), (*(*vf16)(unsafe.Add(sums, 192))) = v449, v450
+		v451, v452, v453, v454, v455, v456, v457 := v384.Add(v410), v383.Add(v409), v384.Sub(v410), v383.Sub(v409), v397.Add(v423), v396.Add(v422), v397.Sub(v423)
+		v458, v459, v460, v461, v462 := v396.Sub(v422), v451.Add(v455), v452.Add(v456), v451.Sub(v455), v452.Sub(v456)
+		v463, v464, v465, v466 := v453.Add(v458), v453.Sub(v458), v454.Sub(v457), v454.Add(v457)
+		v467, v468 := v462.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v466), v462.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v466)
+		v469, v470 := v461.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v464), v461.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v464)
+		v471, v472 := v460.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v465), v460.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v465)
+		v473, v474 := v459.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v463), v459.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v463)
+		v475, v476 := v472.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v468), v472.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v468)
+		v477, v478 := v474.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v470), v474.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v470)
+		v479, v480 := v471.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v467), v471.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v467)
+		v481, v482, v483, v484 := v473.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v469), v473.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v469), v334.Add(v358), v333.Add(v357)
+		v485, v486, v487, v488, v489, v490 := v334.Sub(v358), v333.Sub(v357), v345.Add(v371), v344.Add(v370), v345.Sub(v371), v344.Sub(v370)
+		v491, v492, v493, v494, v495, v496, v497 := v483.Add(v487), v484.Add(v488), v483.Sub(v487), v484.Sub(v488), v485.Add(v490), v485.Sub(v490), v486.Sub(v489)
+		v498 := v486.Add(v489)
+		v499, v500 := v494.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v498), v494.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v498)
+		v501, v502 := v493.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v496), v493.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v496)
+		v503, v504 := v492.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v497), v492.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v497)
+		v505, v506 := v491.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v495), v491.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v495)
+		v507, v508 := v504.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v500), v504.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v500)
+		v509, v510 := v506.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v502), v506.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v502)
+		v511, v512 := v503.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v499), v503.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v499)
+		v513, v514 := v505.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v501), v505.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v501)
+		v515, v516 := (*(*vf16)(unsafe.Add(constants, 4352))), (*(*vf16)(unsafe.Add(constants, 4416)))
+		v517, v518 := v476.Mul(v516), v516.Mul(v478)
+		v519, v520, v521 := v478.MulAddEvenSubOdd(v515, v517), v476.MulAddOddSubEven(v515, v518), (*(*vf16)(unsafe.Add(constants, 4480)))
+		v522 := (*(*vf16)(unsafe.Add(constants, 4544)))
+		v523, v524 := v480.Mul(v522), v522.Mul(v482)
+		v525, v526, v527 := v482.MulAddEvenSubOdd(v521, v523), v480.MulAddOddSubEven(v521, v524), (*(*vf16)(unsafe.Add(constants, 4608)))
+		v528 := (*(*vf16)(unsafe.Add(constants, 4672)))
+		v529, v530 := v475.Mul(v528), v528.Mul(v477)
+		v531, v532, v533, v534, v535 := v477.MulAddEvenSubOdd(v527, v529), v475.MulAddOddSubEven(v527, v530), v481.Add(v525), v479.Add(v526), v481.Sub(v525)
+		v536, v537, v538, v539, v540 := v479.Sub(v526), v531.Add(v519), v532.Add(v520), v531.Sub(v519), v532.Sub(v520)
+		v541, v542, v543, v544, v545, v546, v547 := v533.Add(v537), v534.Add(v538), v533.Sub(v537), v534.Sub(v538), v535.Add(v540), v535.Sub(v540), v536.Sub(v539)
+		v548, v549 := v536.Add(v539), (*(*vu16)(unsafe.Add(constants, 4736)))
+		v550, v551 := v544.ConcatPermute(v548, v549), (*(*vu16)(unsafe.Add(constants, 4800)))
+		v552, v553 := v544.ConcatPermute(v548, v551), (*(*vu16)(unsafe.Add(constants, 4864)))
+		v554, v555 := v543.ConcatPermute(v546, v553), (*(*vu16)(unsafe.Add(constants, 4928)))
+		v556, v557 := v543.ConcatPermute(v546, v555), (*(*vu16)(unsafe.Add(constants, 4992)))
+		v558, v559 := v542.ConcatPermute(v547, v557), (*(*vu16)(unsafe.Add(constants, 5056)))
+		v560, v561 := v542.ConcatPermute(v547, v559), (*(*vu16)(unsafe.Add(constants, 5120)))
+		v562, v563 := v541.ConcatPermute(v545, v561), (*(*vu16)(unsafe.Add(constants, 5184)))
+		v564, v565 := v541.ConcatPermute(v545, v563), (*(*vu16)(unsafe.Add(constants, 5248)))
+		v566, v567 := v560.ConcatPermute(v552, v565), (*(*vu16)(unsafe.Add(constants, 5312)))
+		v568, v569 := v560.ConcatPermute(v552, v567), (*(*vu16)(unsafe.Add(constants, 5376)))
+		v570, v571 := v564.ConcatPermute(v556, v569), (*(*vu16)(unsafe.Add(constants, 5440)))
+		v572, v573 := v564.ConcatPermute(v556, v571), (*(*vu16)(unsafe.Add(constants, 5504)))
+		v574, v575 := v558.ConcatPermute(v550, v573), (*(*vu16)(unsafe.Add(constants, 5568)))
+		v576, v577 := v558.ConcatPermute(v550, v575), (*(*vu16)(unsafe.Add(constants, 5632)))
+		v578, v579 := v562.ConcatPermute(v554, v577), (*(*vu16)(unsafe.Add(constants, 5696)))
+		v580, v581, v582 := v562.ConcatPermute(v554, v579), (*(*vf16)(unsafe.Add(constants, 5760))), (*(*vf16)(unsafe.Add(constants, 5824)))
+		v583, v584 := v508.Mul(v582), v582.Mul(v510)
+		v585, v586, v587 := v510.MulAddEvenSubOdd(v581, v583), v508.MulAddOddSubEven(v581, v584), (*(*vf16)(unsafe.Add(constants, 5888)))
+		v588 := (*(*vf16)(unsafe.Add(constants, 5952)))
+		v589, v590 := v512.Mul(v588), v588.Mul(v514)
+		v591, v592, v593 := v514.MulAddEvenSubOdd(v587, v589), v512.MulAddOddSubEven(v587, v590), (*(*vf16)(unsafe.Add(constants, 6016)))
+		v594 := (*(*vf16)(unsafe.Add(constants, 6080)))
+		v595, v596 := v507.Mul(v594), v594.Mul(v509)
+		v597, v598, v599, v600, v601 := v509.MulAddEvenSubOdd(v593, v595), v507.MulAddOddSubEven(v593, v596), v513.Add(v591), v511.Add(v592), v513.Sub(v591)
+		v602, v603, v604, v605, v606 := v511.Sub(v592), v597.Add(v585), v598.Add(v586), v597.Sub(v585), v598.Sub(v586)
+		v607, v608, v609, v610, v611, v612, v613 := v599.Add(v603), v600.Add(v604), v599.Sub(v603), v600.Sub(v604), v601.Add(v606), v601.Sub(v606), v602.Sub(v605)
+		v614, v615 := v602.Add(v605), (*(*vu16)(unsafe.Add(constants, 6144)))
+		v616, v617 := v610.ConcatPermute(v614, v615), (*(*vu16)(unsafe.Add(constants, 6208)))
+		v618, v619 := v610.ConcatPermute(v614, v617), (*(*vu16)(unsafe.Add(constants, 6272)))
+		v620, v621 := v609.ConcatPermute(v612, v619), (*(*vu16)(unsafe.Add(constants, 6336)))
+		v622, v623 := v609.ConcatPermute(v612, v621), (*(*vu16)(unsafe.Add(constants, 6400)))
+		v624, v625 := v608.ConcatPermute(v613, v623), (*(*vu16)(unsafe.Add(constants, 6464)))
+		v626, v627 := v608.ConcatPermute(v613, v625), (*(*vu16)(unsafe.Add(constants, 6528)))
+		v628, v629 := v607.ConcatPermute(v611, v627), (*(*vu16)(unsafe.Add(constants, 6592)))
+		v630, v631 := v607.ConcatPermute(v611, v629), (*(*vu16)(unsafe.Add(constants, 6656)))
+		v632, v633 := v626.ConcatPermute(v618, v631), (*(*vu16)(unsafe.Add(constants, 6720)))
+		v634, v635 := v626.ConcatPermute(v618, v633), (*(*vu16)(unsafe.Add(constants, 6784)))
+		v636, v637 := v630.ConcatPermute(v622, v635), (*(*vu16)(unsafe.Add(constants, 6848)))
+		v638, v639 := v630.ConcatPermute(v622, v637), (*(*vu16)(unsafe.Add(constants, 6912)))
+		v640, v641 := v624.ConcatPermute(v616, v639), (*(*vu16)(unsafe.Add(constants, 6976)))
+		v642, v643 := v624.ConcatPermute(v616, v641), (*(*vu16)(unsafe.Add(constants, 7040)))
+		v644, v645 := v628.ConcatPermute(v620, v643), (*(*vu16)(unsafe.Add(constants, 7104)))
+		v646, v647, v648 := v628.ConcatPermute(v620, v645), (*(*vf16)(unsafe.Add(constants, 7168))), (*(*vf16)(unsafe.Add(constants, 7232)))
+		v649, v650 := v568.Mul(v648), v648.Mul(v572)
+		v651, v652, v653 := v572.MulAddEvenSubOdd(v647, v649), v568.MulAddOddSubEven(v647, v650), (*(*vf16)(unsafe.Add(constants, 7296)))
+		v654 := (*(*vf16)(unsafe.Add(constants, 7360)))
+		v655, v656 := v576.Mul(v654), v654.Mul(v580)
+		v657, v658, v659 := v580.MulAddEvenSubOdd(v653, v655), v576.MulAddOddSubEven(v653, v656), (*(*vf16)(unsafe.Add(constants, 7424)))
+		v660 := (*(*vf16)(unsafe.Add(constants, 7488)))
+		v661, v662 := v566.Mul(v660), v660.Mul(v570)
+		v663, v664, v665 := v570.MulAddEvenSubOdd(v659, v661), v566.MulAddOddSubEven(v659, v662), (*(*vf16)(unsafe.Add(constants, 7552)))
+		v666 := (*(*vf16)(unsafe.Add(constants, 7616)))
+		v667, v668 := v574.Mul(v666), v666.Mul(v578)
+		v669, v670, v671 := v578.MulAddEvenSubOdd(v665, v667), v574.MulAddOddSubEven(v665, v668), (*(*vf16)(unsafe.Add(constants, 7680)))
+		v672 := (*(*vf16)(unsafe.Add(constants, 7744)))
+		v673, v674 := v634.Mul(v672), v672.Mul(v638)
+		v675, v676, v677 := v638.MulAddEvenSubOdd(v671, v673), v634.MulAddOddSubEven(v671, v674), (*(*vf16)(unsafe.Add(constants, 7808)))
+		v678 := (*(*vf16)(unsafe.Add(constants, 7872)))
+		v679, v680 := v642.Mul(v678), v678.Mul(v646)
+		v681, v682, v683 := v646.MulAddEvenSubOdd(v677, v679), v642.MulAddOddSubEven(v677, v680), (*(*vf16)(unsafe.Add(constants, 7936)))
+		v684 := (*(*vf16)(unsafe.Add(constants, 8000)))
+		v685, v686 := v632.Mul(v684), v684.Mul(v636)
+		v687, v688, v689, v690, v691 := v636.MulAddEvenSubOdd(v683, v685), v632.MulAddOddSubEven(v683, v686), v644.Add(v669), v640.Add(v670), v644.Sub(v669)
+		v692, v693, v694, v695, v696 := v640.Sub(v670), v681.Add(v657), v682.Add(v658), v681.Sub(v657), v682.Sub(v658)
+		v697, v698, v699, v700, v701, v702, v703 := v689.Add(v693), v690.Add(v694), v689.Sub(v693), v690.Sub(v694), v691.Add(v696), v691.Sub(v696), v692.Sub(v695)
+		v704, v705, v706, v707, v708, v709, v710 := v692.Add(v695), v687.Add(v663), v688.Add(v664), v687.Sub(v663), v688.Sub(v664), v675.Add(v651), v676.Add(v652)
+		v711, v712, v713, v714, v715, v716 := v675.Sub(v651), v676.Sub(v652), v705.Add(v709), v706.Add(v710), v705.Sub(v709), v706.Sub(v710)
+		v717, v718, v719, v720, v721, v722, v723 := v707.Add(v712), v707.Sub(v712), v708.Sub(v711), v708.Add(v711), v697.Add(v713), v698.Add(v714), v697.Sub(v713)
+		v724, v725, v726, v727 := v698.Sub(v714), v717.Add(v719), v719.Sub(v717), *(*vf16)(unsafe.Add(constants, 512))
+		v728, v729, v730 := v725.Add(vf16{}).MulAdd(v727, v701), v726.Add(vf16{}).MulAdd(v727, v703), *(*vf16)(unsafe.Add(constants, 576))
+		v731, v732, v733, v734, v735, v736 := v725.MulAdd(v730, v701), v726.MulAdd(v730, v703), v699.Add(v716), v699.Sub(v716), v700.Sub(v715), v700.Add(v715)
+		v737, v738 := v718.Sub(v720), v720.Add(v718)
+		v739, v740, v741, v742 := v737.Add(vf16{}).MulAdd(v730, v702), v730.MulAdd(v738, v704), v737.MulAdd(v727, v702), v738.MulAdd(v727, v704)
+		(*(*vf16)(unsafe.Add(p, 896))), (*(*vf16)(unsafe.Add(p, 960))) = v742, v741
+		(*(*vf16)(unsafe.Add(p, 768))), (*(*vf16)(unsafe.Add(p, 832))) = v736, v734
+		(*(*vf16)(unsafe.Add(p, 640))), (*(*vf16)(unsafe.Add(p, 704))) = v732, v731
+		(*(*vf16)(unsafe.Add(p, 512))), (*(*vf16)(unsafe.Add(p, 576))) = v724, v723
+		(*(*vf16)(unsafe.Add(p, 384))), (*(*vf16)(unsafe.Add(p, 448))) = v740, v739
+		(*(*vf16)(unsafe.Add(p, 256))), (*(*vf16)(unsafe.Add(p, 320))) = v735, v733
+		(*(*vf16)(unsafe.Add(p, 128))), (*(*vf16)(unsafe.Add(p, 192))) = v729, v728
+		(*(*vf16)(p)), (*(*vf16)(unsafe.Add(p, 64))) = v722, v721
 		p = unsafe.Add(p, 1024)
 		h = unsafe.Add(h, 1024)
 		gains = unsafe.Add(gains, 512)
@@ -1472,22 +1460,22 @@ func chirpBySeriesx16(h, f, gains unsafe.Pointer, n int, c *[7]float64) {
 	for n, h := n, h; n > 0; n-- {
 		v29 := (*(*vu16)(h))
 		v30 := v29.Add(v29)
-		v31, v33 := v30.BitsToInt32().ConvertToFloat32(), *(*vf16)(unsafe.Add(constants, 8384))
-		v34, v35 := v31.Mul(v33), *(*vu16)(unsafe.Add(constants, 8448))
-		v36, v37 := v29.Add(v35), *(*vu16)(unsafe.Add(constants, 8512))
+		v31, v33 := v30.BitsToInt32().ConvertToFloat32(), *(*vf16)(unsafe.Add(constants, 8128))
+		v34, v35 := v31.Mul(v33), *(*vu16)(unsafe.Add(constants, 8192))
+		v36, v37 := v29.Add(v35), *(*vu16)(unsafe.Add(constants, 8256))
 		v38 := v36.And(v37)
 		v39 := v38.Xor((*(*vu16)(gains)))
-		v40, v41, v42 := v39.BitsToFloat32(), v34.Mul(v34), *(*vf16)(unsafe.Add(constants, 8576))
-		v43, v44 := v41.Mul(v42), *(*vf16)(unsafe.Add(constants, 8640))
-		v45, v46 := v43.Add(v44), *(*vf16)(unsafe.Add(constants, 8704))
-		v47, v48 := v45.MulAdd(v41, v46), *(*vf16)(unsafe.Add(constants, 8768))
-		v49, v50 := v47.MulAdd(v41, v48), *(*vf16)(unsafe.Add(constants, 8832))
-		v51, v52 := v49.MulAdd(v41, v50), *(*vf16)(unsafe.Add(constants, 8896))
-		v53, v54 := v51.MulAdd(v41, v52), *(*vf16)(unsafe.Add(constants, 8960))
-		v55, v56 := v41.Mul(v54), *(*vf16)(unsafe.Add(constants, 9024))
-		v57, v58 := v55.Add(v56), *(*vf16)(unsafe.Add(constants, 9088))
-		v59, v60 := v57.MulAdd(v41, v58), *(*vf16)(unsafe.Add(constants, 9152))
-		v61, v62 := v59.MulAdd(v41, v60), *(*vf16)(unsafe.Add(constants, 9216))
+		v40, v41, v42 := v39.BitsToFloat32(), v34.Mul(v34), *(*vf16)(unsafe.Add(constants, 8320))
+		v43, v44 := v41.Mul(v42), *(*vf16)(unsafe.Add(constants, 8384))
+		v45, v46 := v43.Add(v44), *(*vf16)(unsafe.Add(constants, 8448))
+		v47, v48 := v45.MulAdd(v41, v46), *(*vf16)(unsafe.Add(constants, 8512))
+		v49, v50 := v47.MulAdd(v41, v48), *(*vf16)(unsafe.Add(constants, 8576))
+		v51, v52 := v49.MulAdd(v41, v50), *(*vf16)(unsafe.Add(constants, 8640))
+		v53, v54 := v51.MulAdd(v41, v52), *(*vf16)(unsafe.Add(constants, 8704))
+		v55, v56 := v41.Mul(v54), *(*vf16)(unsafe.Add(constants, 8768))
+		v57, v58 := v55.Add(v56), *(*vf16)(unsafe.Add(constants, 8832))
+		v59, v60 := v57.MulAdd(v41, v58), *(*vf16)(unsafe.Add(constants, 8896))
+		v61, v62 := v59.MulAdd(v41, v60), *(*vf16)(unsafe.Add(constants, 8960))
 		v63, v64, v65 := v61.MulAdd(v41, v62), v53.Mul(v40), v34.Mul(v40)
 		v66 := v63.Mul(v65)
 		(*(*vf16)(h)), (*(*vf16)(unsafe.Add(h, 64))) = v64, v66
@@ -1525,22 +1513,22 @@ func chirpByDivisionx16(h, f, gains unsafe.Pointer, n int, c *[7]float64) {
 	for n, h := n, h; n > 0; n-- {
 		v23 := (*(*vu16)(h))
 		v24 := v23.Add(v23)
-		v25, v27 := v24.BitsToInt32().ConvertToFloat32(), *(*vf16)(unsafe.Add(constants, 8384))
-		v28, v29 := v25.Mul(v27), *(*vu16)(unsafe.Add(constants, 8448))
-		v30, v31 := v23.Add(v29), *(*vu16)(unsafe.Add(constants, 8512))
+		v25, v27 := v24.BitsToInt32().ConvertToFloat32(), *(*vf16)(unsafe.Add(constants, 8128))
+		v28, v29 := v25.Mul(v27), *(*vu16)(unsafe.Add(constants, 8192))
+		v30, v31 := v23.Add(v29), *(*vu16)(unsafe.Add(constants, 8256))
 		v32 := v30.And(v31)
 		v33 := v32.Xor((*(*vu16)(gains)))
-		v34, v35, v36 := v33.BitsToFloat32(), v28.Mul(v28), *(*vf16)(unsafe.Add(constants, 8576))
-		v37, v38 := v35.Mul(v36), *(*vf16)(unsafe.Add(constants, 8640))
-		v39, v40 := v37.Add(v38), *(*vf16)(unsafe.Add(constants, 8704))
-		v41, v42 := v39.MulAdd(v35, v40), *(*vf16)(unsafe.Add(constants, 8768))
-		v43, v44 := v41.MulAdd(v35, v42), *(*vf16)(unsafe.Add(constants, 8832))
-		v45, v46 := v43.MulAdd(v35, v44), *(*vf16)(unsafe.Add(constants, 8896))
-		v47, v48 := v45.MulAdd(v35, v46), *(*vf16)(unsafe.Add(constants, 8960))
-		v49, v50 := v35.Mul(v48), *(*vf16)(unsafe.Add(constants, 9024))
-		v51, v52 := v49.Add(v50), *(*vf16)(unsafe.Add(constants, 9088))
-		v53, v54 := v51.MulAdd(v35, v52), *(*vf16)(unsafe.Add(constants, 9152))
-		v55, v56 := v53.MulAdd(v35, v54), *(*vf16)(unsafe.Add(constants, 9216))
+		v34, v35, v36 := v33.BitsToFloat32(), v28.Mul(v28), *(*vf16)(unsafe.Add(constants, 8320))
+		v37, v38 := v35.Mul(v36), *(*vf16)(unsafe.Add(constants, 8384))
+		v39, v40 := v37.Add(v38), *(*vf16)(unsafe.Add(constants, 8448))
+		v41, v42 := v39.MulAdd(v35, v40), *(*vf16)(unsafe.Add(constants, 8512))
+		v43, v44 := v41.MulAdd(v35, v42), *(*vf16)(unsafe.Add(constants, 8576))
+		v45, v46 := v43.MulAdd(v35, v44), *(*vf16)(unsafe.Add(constants, 8640))
+		v47, v48 := v45.MulAdd(v35, v46), *(*vf16)(unsafe.Add(constants, 8704))
+		v49, v50 := v35.Mul(v48), *(*vf16)(unsafe.Add(constants, 8768))
+		v51, v52 := v49.Add(v50), *(*vf16)(unsafe.Add(constants, 8832))
+		v53, v54 := v51.MulAdd(v35, v52), *(*vf16)(unsafe.Add(constants, 8896))
+		v55, v56 := v53.MulAdd(v35, v54), *(*vf16)(unsafe.Add(constants, 8960))
 		v57, v58, v59 := v55.MulAdd(v35, v56), v47.Mul(v34), v28.Mul(v34)
 		v60 := v57.Mul(v59)
 		(*(*vf16)(h)), (*(*vf16)(unsafe.Add(h, 64))) = v58, v60
@@ -1554,37 +1542,37 @@ var turnBinsx16 = []int{0, 4, 8, 12, 1, 5, 9, 13, 2, 6, 10, 14, 3, 7, 11, 15}
 
 //go:norace
 //go:nocheckptr
-func scatterx16(p unsafe.Pointer, series []unsafe.Pointer) {
+func scatterx16(p, q unsafe.Pointer, series []unsafe.Pointer) {
 	constants := constantsx16
 	_ = series[15]
 	for back := 0; back > -512; {
 		v1, v2, v3, v4, v5 := (*(*vf16)(p)), (*(*vf16)(unsafe.Add(p, 64))), (*(*vf16)(unsafe.Add(p, 512))), (*(*vf16)(unsafe.Add(p, 576))), (*(*vf16)(unsafe.Add(p, 1024)))
-		v6, v7, v8, v9 := (*(*vf16)(unsafe.Add(p, 1088))), (*(*vf16)(unsafe.Add(p, 1536))), (*(*vf16)(unsafe.Add(p, 1600))), (*(*vu16)(unsafe.Add(constants, 9280)))
-		v10, v11 := v1.ConcatPermute(v5, v9), (*(*vu16)(unsafe.Add(constants, 9344)))
-		v12, v13 := v1.ConcatPermute(v5, v11), (*(*vu16)(unsafe.Add(constants, 9408)))
-		v14, v15 := v2.ConcatPermute(v6, v13), (*(*vu16)(unsafe.Add(constants, 9472)))
-		v16, v17 := v2.ConcatPermute(v6, v15), (*(*vu16)(unsafe.Add(constants, 9536)))
-		v18, v19 := v3.ConcatPermute(v7, v17), (*(*vu16)(unsafe.Add(constants, 9600)))
-		v20, v21 := v3.ConcatPermute(v7, v19), (*(*vu16)(unsafe.Add(constants, 9664)))
-		v22, v23 := v4.ConcatPermute(v8, v21), (*(*vu16)(unsafe.Add(constants, 9728)))
-		v24, v25 := v4.ConcatPermute(v8, v23), (*(*vu16)(unsafe.Add(constants, 9792)))
-		v26, v27 := v10.ConcatPermute(v18, v25), (*(*vu16)(unsafe.Add(constants, 9856)))
-		v28, v29 := v10.ConcatPermute(v18, v27), (*(*vu16)(unsafe.Add(constants, 9920)))
-		v30, v31 := v14.ConcatPermute(v22, v29), (*(*vu16)(unsafe.Add(constants, 9984)))
-		v32, v33 := v14.ConcatPermute(v22, v31), (*(*vu16)(unsafe.Add(constants, 10048)))
-		v34, v35 := v12.ConcatPermute(v20, v33), (*(*vu16)(unsafe.Add(constants, 10112)))
-		v36, v37 := v12.ConcatPermute(v20, v35), (*(*vu16)(unsafe.Add(constants, 10176)))
-		v38, v39 := v16.ConcatPermute(v24, v37), (*(*vu16)(unsafe.Add(constants, 10240)))
+		v6, v7, v8, v9 := (*(*vf16)(unsafe.Add(p, 1088))), (*(*vf16)(unsafe.Add(p, 1536))), (*(*vf16)(unsafe.Add(p, 1600))), (*(*vu16)(unsafe.Add(constants, 9024)))
+		v10, v11 := v1.ConcatPermute(v5, v9), (*(*vu16)(unsafe.Add(constants, 9088)))
+		v12, v13 := v1.ConcatPermute(v5, v11), (*(*vu16)(unsafe.Add(constants, 9152)))
+		v14, v15 := v2.ConcatPermute(v6, v13), (*(*vu16)(unsafe.Add(constants, 9216)))
+		v16, v17 := v2.ConcatPermute(v6, v15), (*(*vu16)(unsafe.Add(constants, 9280)))
+		v18, v19 := v3.ConcatPermute(v7, v17), (*(*vu16)(unsafe.Add(constants, 9344)))
+		v20, v21 := v3.ConcatPermute(v7, v19), (*(*vu16)(unsafe.Add(constants, 9408)))
+		v22, v23 := v4.ConcatPermute(v8, v21), (*(*vu16)(unsafe.Add(constants, 9472)))
+		v24, v25 := v4.ConcatPermute(v8, v23), (*(*vu16)(unsafe.Add(constants, 9536)))
+		v26, v27 := v10.ConcatPermute(v18, v25), (*(*vu16)(unsafe.Add(constants, 9600)))
+		v28, v29 := v10.ConcatPermute(v18, v27), (*(*vu16)(unsafe.Add(constants, 9664)))
+		v30, v31 := v14.ConcatPermute(v22, v29), (*(*vu16)(unsafe.Add(constants, 9728)))
+		v32, v33 := v14.ConcatPermute(v22, v31), (*(*vu16)(unsafe.Add(constants, 9792)))
+		v34, v35 := v12.ConcatPermute(v20, v33), (*(*vu16)(unsafe.Add(constants, 9856)))
+		v36, v37 := v12.ConcatPermute(v20, v35), (*(*vu16)(unsafe.Add(constants, 9920)))
+		v38, v39 := v16.ConcatPermute(v24, v37), (*(*vu16)(unsafe.Add(constants, 9984)))
 		v40, v41, v42, v43, v44, v45 := v16.ConcatPermute(v24, v39), v26.Add(v34), v30.Add(v38), v26.Sub(v34), v30.Sub(v38), v28.Add(v36)
 		v46, v47, v48, v49 := v32.Add(v40), v28.Sub(v36), v32.Sub(v40), v41.Add(v45)
 		v50, v51, v52, v53, v54, v55, v56 := v42.Add(v46), v41.Sub(v45), v42.Sub(v46), v43.Add(v48), v43.Sub(v48), v44.Sub(v47), v44.Add(v47)
-		v57, v58 := (*(*vf16)(unsafe.Add(constants, 10304))), (*(*vf16)(unsafe.Add(constants, 10368)))
+		v57, v58 := (*(*vf16)(unsafe.Add(constants, 10048))), (*(*vf16)(unsafe.Add(constants, 10112)))
 		v59, v60 := v55.Mul(v58), v58.Mul(v53)
-		v61, v62, v63 := v53.MulAddEvenSubOdd(v57, v59), v55.MulAddOddSubEven(v57, v60), (*(*vf16)(unsafe.Add(constants, 10432)))
-		v64 := (*(*vf16)(unsafe.Add(constants, 10496)))
+		v61, v62, v63 := v53.MulAddEvenSubOdd(v57, v59), v55.MulAddOddSubEven(v57, v60), (*(*vf16)(unsafe.Add(constants, 10176)))
+		v64 := (*(*vf16)(unsafe.Add(constants, 10240)))
 		v65, v66 := v52.Mul(v64), v64.Mul(v51)
-		v67, v68, v69 := v51.MulAddEvenSubOdd(v63, v65), v52.MulAddOddSubEven(v63, v66), (*(*vf16)(unsafe.Add(constants, 10560)))
-		v70 := (*(*vf16)(unsafe.Add(constants, 10624)))
+		v67, v68, v69 := v51.MulAddEvenSubOdd(v63, v65), v52.MulAddOddSubEven(v63, v66), (*(*vf16)(unsafe.Add(constants, 10304)))
+		v70 := (*(*vf16)(unsafe.Add(constants, 10368)))
 		v71, v72 := v56.Mul(v70), v70.Mul(v54)
 		v73, v74 := v54.MulAddEvenSubOdd(v69, v71), v56.MulAddOddSubEven(v69, v72)
 		(*(*vf16)(p)), (*(*vf16)(unsafe.Add(p, 64))) = v49, v50
@@ -1593,90 +1581,90 @@ func scatterx16(p unsafe.Pointer, series []unsafe.Pointer) {
 		(*(*vf16)(unsafe.Add(p, 1536))), (*(*vf16)(unsafe.Add(p, 1600))) = v73, v74
 		v75, v76, v77, v78 := (*(*vf16)(unsafe.Add(p, 128))), (*(*vf16)(unsafe.Add(p, 192))), (*(*vf16)(unsafe.Add(p, 640))), (*(*vf16)(unsafe.Add(p, 704)))
 		v79, v80, v81, v82 := (*(*vf16)(unsafe.Add(p, 1152))), (*(*vf16)(unsafe.Add(p, 1216))), (*(*vf16)(unsafe.Add(p, 1664))), (*(*vf16)(unsafe.Add(p, 1728)))
-		v83 := (*(*vu16)(unsafe.Add(constants, 10688)))
-		v84, v85 := v75.ConcatPermute(v79, v83), (*(*vu16)(unsafe.Add(constants, 10752)))
-		v86, v87 := v75.ConcatPermute(v79, v85), (*(*vu16)(unsafe.Add(constants, 10816)))
-		v88, v89 := v76.ConcatPermute(v80, v87), (*(*vu16)(unsafe.Add(constants, 10880)))
-		v90, v91 := v76.ConcatPermute(v80, v89), (*(*vu16)(unsafe.Add(constants, 10944)))
-		v92, v93 := v77.ConcatPermute(v81, v91), (*(*vu16)(unsafe.Add(constants, 11008)))
-		v94, v95 := v77.ConcatPermute(v81, v93), (*(*vu16)(unsafe.Add(constants, 11072)))
-		v96, v97 := v78.ConcatPermute(v82, v95), (*(*vu16)(unsafe.Add(constants, 11136)))
-		v98, v99 := v78.ConcatPermute(v82, v97), (*(*vu16)(unsafe.Add(constants, 11200)))
-		v100, v101 := v84.ConcatPermute(v92, v99), (*(*vu16)(unsafe.Add(constants, 11264)))
-		v102, v103 := v84.ConcatPermute(v92, v101), (*(*vu16)(unsafe.Add(constants, 11328)))
-		v104, v105 := v88.ConcatPermute(v96, v103), (*(*vu16)(unsafe.Add(constants, 11392)))
-		v106, v107 := v88.ConcatPermute(v96, v105), (*(*vu16)(unsafe.Add(constants, 11456)))
-		v108, v109 := v86.ConcatPermute(v94, v107), (*(*vu16)(unsafe.Add(constants, 11520)))
-		v110, v111 := v86.ConcatPermute(v94, v109), (*(*vu16)(unsafe.Add(constants, 11584)))
-		v112, v113 := v90.ConcatPermute(v98, v111), (*(*vu16)(unsafe.Add(constants, 11648)))
+		v83 := (*(*vu16)(unsafe.Add(constants, 10432)))
+		v84, v85 := v75.ConcatPermute(v79, v83), (*(*vu16)(unsafe.Add(constants, 10496)))
+		v86, v87 := v75.ConcatPermute(v79, v85), (*(*vu16)(unsafe.Add(constants, 10560)))
+		v88, v89 := v76.ConcatPermute(v80, v87), (*(*vu16)(unsafe.Add(constants, 10624)))
+		v90, v91 := v76.ConcatPermute(v80, v89), (*(*vu16)(unsafe.Add(constants, 10688)))
+		v92, v93 := v77.ConcatPermute(v81, v91), (*(*vu16)(unsafe.Add(constants, 10752)))
+		v94, v95 := v77.ConcatPermute(v81, v93), (*(*vu16)(unsafe.Add(constants, 10816)))
+		v96, v97 := v78.ConcatPermute(v82, v95), (*(*vu16)(unsafe.Add(constants, 10880)))
+		v98, v99 := v78.ConcatPermute(v82, v97), (*(*vu16)(unsafe.Add(constants, 10944)))
+		v100, v101 := v84.ConcatPermute(v92, v99), (*(*vu16)(unsafe.Add(constants, 11008)))
+		v102, v103 := v84.ConcatPermute(v92, v101), (*(*vu16)(unsafe.Add(constants, 11072)))
+		v104, v105 := v88.ConcatPermute(v96, v103), (*(*vu16)(unsafe.Add(constants, 11136)))
+		v106, v107 := v88.ConcatPermute(v96, v105), (*(*vu16)(unsafe.Add(constants, 11200)))
+		v108, v109 := v86.ConcatPermute(v94, v107), (*(*vu16)(unsafe.Add(constants, 11264)))
+		v110, v111 := v86.ConcatPermute(v94, v109), (*(*vu16)(unsafe.Add(constants, 11328)))
+		v112, v113 := v90.ConcatPermute(v98, v111), (*(*vu16)(unsafe.Add(constants, 11392)))
 		v114, v115, v116, v117, v118, v119 := v90.ConcatPermute(v98, v113), v100.Add(v108), v104.Add(v112), v100.Sub(v108), v104.Sub(v112), v102.Add(v110)
 		v120, v121, v122, v123 := v106.Add(v114), v102.Sub(v110), v106.Sub(v114), v115.Add(v119)
 		v124, v125, v126, v127, v128, v129, v130 := v116.Add(v120), v115.Sub(v119), v116.Sub(v120), v117.Add(v122), v117.Sub(v122), v118.Sub(v121), v118.Add(v121)
-		v131, v132 := (*(*vf16)(unsafe.Add(constants, 11712))), (*(*vf16)(unsafe.Add(constants, 11776)))
+		v131, v132 := (*(*vf16)(unsafe.Add(constants, 11456))), (*(*vf16)(unsafe.Add(constants, 11520)))
 		v133, v134 := v129.Mul(v132), v132.Mul(v127)
-		v135, v136, v137 := v127.MulAddEvenSubOdd(v131, v133), v129.MulAddOddSubEven(v131, v134), (*(*vf16)(unsafe.Add(constants, 11840)))
-		v138 := (*(*vf16)(unsafe.Add(constants, 11904)))
+		v135, v136, v137 := v127.MulAddEvenSubOdd(v131, v133), v129.MulAddOddSubEven(v131, v134), (*(*vf16)(unsafe.Add(constants, 11584)))
+		v138 := (*(*vf16)(unsafe.Add(constants, 11648)))
 		v139, v140 := v126.Mul(v138), v138.Mul(v125)
-		v141, v142, v143 := v125.MulAddEvenSubOdd(v137, v139), v126.MulAddOddSubEven(v137, v140), (*(*vf16)(unsafe.Add(constants, 11968)))
-		v144 := (*(*vf16)(unsafe.Add(constants, 12032)))
+		v141, v142, v143 := v125.MulAddEvenSubOdd(v137, v139), v126.MulAddOddSubEven(v137, v140), (*(*vf16)(unsafe.Add(constants, 11712)))
+		v144 := (*(*vf16)(unsafe.Add(constants, 11776)))
 		v145, v146 := v130.Mul(v144), v144.Mul(v128)
 		v147, v148, v149, v150 := v128.MulAddEvenSubOdd(v143, v145), v130.MulAddOddSubEven(v143, v146), (*(*vf16)(unsafe.Add(p, 256))), (*(*vf16)(unsafe.Add(p, 320)))
 		v151, v152, v153, v154 := (*(*vf16)(unsafe.Add(p, 768))), (*(*vf16)(unsafe.Add(p, 832))), (*(*vf16)(unsafe.Add(p, 1280))), (*(*vf16)(unsafe.Add(p, 1344)))
-		v155, v156, v157 := (*(*vf16)(unsafe.Add(p, 1792))), (*(*vf16)(unsafe.Add(p, 1856))), (*(*vu16)(unsafe.Add(constants, 12096)))
-		v158, v159 := v149.ConcatPermute(v153, v157), (*(*vu16)(unsafe.Add(constants, 12160)))
-		v160, v161 := v149.ConcatPermute(v153, v159), (*(*vu16)(unsafe.Add(constants, 12224)))
-		v162, v163 := v150.ConcatPermute(v154, v161), (*(*vu16)(unsafe.Add(constants, 12288)))
-		v164, v165 := v150.ConcatPermute(v154, v163), (*(*vu16)(unsafe.Add(constants, 12352)))
-		v166, v167 := v151.ConcatPermute(v155, v165), (*(*vu16)(unsafe.Add(constants, 12416)))
-		v168, v169 := v151.ConcatPermute(v155, v167), (*(*vu16)(unsafe.Add(constants, 12480)))
-		v170, v171 := v152.ConcatPermute(v156, v169), (*(*vu16)(unsafe.Add(constants, 12544)))
-		v172, v173 := v152.ConcatPermute(v156, v171), (*(*vu16)(unsafe.Add(constants, 12608)))
-		v174, v175 := v158.ConcatPermute(v166, v173), (*(*vu16)(unsafe.Add(constants, 12672)))
-		v176, v177 := v158.ConcatPermute(v166, v175), (*(*vu16)(unsafe.Add(constants, 12736)))
-		v178, v179 := v162.ConcatPermute(v170, v177), (*(*vu16)(unsafe.Add(constants, 12800)))
-		v180, v181 := v162.ConcatPermute(v170, v179), (*(*vu16)(unsafe.Add(constants, 12864)))
-		v182, v183 := v160.ConcatPermute(v168, v181), (*(*vu16)(unsafe.Add(constants, 12928)))
-		v184, v185 := v160.ConcatPermute(v168, v183), (*(*vu16)(unsafe.Add(constants, 12992)))
-		v186, v187 := v164.ConcatPermute(v172, v185), (*(*vu16)(unsafe.Add(constants, 13056)))
+		v155, v156, v157 := (*(*vf16)(unsafe.Add(p, 1792))), (*(*vf16)(unsafe.Add(p, 1856))), (*(*vu16)(unsafe.Add(constants, 11840)))
+		v158, v159 := v149.ConcatPermute(v153, v157), (*(*vu16)(unsafe.Add(constants, 11904)))
+		v160, v161 := v149.ConcatPermute(v153, v159), (*(*vu16)(unsafe.Add(constants, 11968)))
+		v162, v163 := v150.ConcatPermute(v154, v161), (*(*vu16)(unsafe.Add(constants, 12032)))
+		v164, v165 := v150.ConcatPermute(v154, v163), (*(*vu16)(unsafe.Add(constants, 12096)))
+		v166, v167 := v151.ConcatPermute(v155, v165), (*(*vu16)(unsafe.Add(constants, 12160)))
+		v168, v169 := v151.ConcatPermute(v155, v167), (*(*vu16)(unsafe.Add(constants, 12224)))
+		v170, v171 := v152.ConcatPermute(v156, v169), (*(*vu16)(unsafe.Add(constants, 12288)))
+		v172, v173 := v152.ConcatPermute(v156, v171), (*(*vu16)(unsafe.Add(constants, 12352)))
+		v174, v175 := v158.ConcatPermute(v166, v173), (*(*vu16)(unsafe.Add(constants, 12416)))
+		v176, v177 := v158.ConcatPermute(v166, v175), (*(*vu16)(unsafe.Add(constants, 12480)))
+		v178, v179 := v162.ConcatPermute(v170, v177), (*(*vu16)(unsafe.Add(constants, 12544)))
+		v180, v181 := v162.ConcatPermute(v170, v179), (*(*vu16)(unsafe.Add(constants, 12608)))
+		v182, v183 := v160.ConcatPermute(v168, v181), (*(*vu16)(unsafe.Add(constants, 12672)))
+		v184, v185 := v160.ConcatPermute(v168, v183), (*(*vu16)(unsafe.Add(constants, 12736)))
+		v186, v187 := v164.ConcatPermute(v172, v185), (*(*vu16)(unsafe.Add(constants, 12800)))
 		v188, v189, v190, v191, v192, v193 := v164.ConcatPermute(v172, v187), v174.Add(v182), v178.Add(v186), v174.Sub(v182), v178.Sub(v186), v176.Add(v184)
 		v194, v195, v196, v197 := v180.Add(v188), v176.Sub(v184), v180.Sub(v188), v189.Add(v193)
 		v198, v199, v200, v201, v202, v203, v204 := v190.Add(v194), v189.Sub(v193), v190.Sub(v194), v191.Add(v196), v191.Sub(v196), v192.Sub(v195), v192.Add(v195)
-		v205, v206 := (*(*vf16)(unsafe.Add(constants, 13120))), (*(*vf16)(unsafe.Add(constants, 13184)))
+		v205, v206 := (*(*vf16)(unsafe.Add(constants, 12864))), (*(*vf16)(unsafe.Add(constants, 12928)))
 		v207, v208 := v203.Mul(v206), v206.Mul(v201)
-		v209, v210, v211 := v201.MulAddEvenSubOdd(v205, v207), v203.MulAddOddSubEven(v205, v208), (*(*vf16)(unsafe.Add(constants, 13248)))
-		v212 := (*(*vf16)(unsafe.Add(constants, 13312)))
+		v209, v210, v211 := v201.MulAddEvenSubOdd(v205, v207), v203.MulAddOddSubEven(v205, v208), (*(*vf16)(unsafe.Add(constants, 12992)))
+		v212 := (*(*vf16)(unsafe.Add(constants, 13056)))
 		v213, v214 := v200.Mul(v212), v212.Mul(v199)
-		v215, v216, v217 := v199.MulAddEvenSubOdd(v211, v213), v200.MulAddOddSubEven(v211, v214), (*(*vf16)(unsafe.Add(constants, 13376)))
-		v218 := (*(*vf16)(unsafe.Add(constants, 13440)))
+		v215, v216, v217 := v199.MulAddEvenSubOdd(v211, v213), v200.MulAddOddSubEven(v211, v214), (*(*vf16)(unsafe.Add(constants, 13120)))
+		v218 := (*(*vf16)(unsafe.Add(constants, 13184)))
 		v219, v220 := v204.Mul(v218), v218.Mul(v202)
 		v221, v222, v223, v224 := v202.MulAddEvenSubOdd(v217, v219), v204.MulAddOddSubEven(v217, v220), (*(*vf16)(unsafe.Add(p, 384))), (*(*vf16)(unsafe.Add(p, 448)))
 		v225, v226, v227, v228 := (*(*vf16)(unsafe.Add(p, 896))), (*(*vf16)(unsafe.Add(p, 960))), (*(*vf16)(unsafe.Add(p, 1408))), (*(*vf16)(unsafe.Add(p, 1472)))
-		v229, v230, v231 := (*(*vf16)(unsafe.Add(p, 1920))), (*(*vf16)(unsafe.Add(p, 1984))), (*(*vu16)(unsafe.Add(constants, 13504)))
-		v232, v233 := v223.ConcatPermute(v227, v231), (*(*vu16)(unsafe.Add(constants, 13568)))
-		v234, v235 := v223.ConcatPermute(v227, v233), (*(*vu16)(unsafe.Add(constants, 13632)))
-		v236, v237 := v224.ConcatPermute(v228, v235), (*(*vu16)(unsafe.Add(constants, 13696)))
-		v238, v239 := v224.ConcatPermute(v228, v237), (*(*vu16)(unsafe.Add(constants, 13760)))
-		v240, v241 := v225.ConcatPermute(v229, v239), (*(*vu16)(unsafe.Add(constants, 13824)))
-		v242, v243 := v225.ConcatPermute(v229, v241), (*(*vu16)(unsafe.Add(constants, 13888)))
-		v244, v245 := v226.ConcatPermute(v230, v243), (*(*vu16)(unsafe.Add(constants, 13952)))
-		v246, v247 := v226.ConcatPermute(v230, v245), (*(*vu16)(unsafe.Add(constants, 14016)))
-		v248, v249 := v232.ConcatPermute(v240, v247), (*(*vu16)(unsafe.Add(constants, 14080)))
-		v250, v251 := v232.ConcatPermute(v240, v249), (*(*vu16)(unsafe.Add(constants, 14144)))
-		v252, v253 := v236.ConcatPermute(v244, v251), (*(*vu16)(unsafe.Add(constants, 14208)))
-		v254, v255 := v236.ConcatPermute(v244, v253), (*(*vu16)(unsafe.Add(constants, 14272)))
-		v256, v257 := v234.ConcatPermute(v242, v255), (*(*vu16)(unsafe.Add(constants, 14336)))
-		v258, v259 := v234.ConcatPermute(v242, v257), (*(*vu16)(unsafe.Add(constants, 14400)))
-		v260, v261 := v238.ConcatPermute(v246, v259), (*(*vu16)(unsafe.Add(constants, 14464)))
+		v229, v230, v231 := (*(*vf16)(unsafe.Add(p, 1920))), (*(*vf16)(unsafe.Add(p, 1984))), (*(*vu16)(unsafe.Add(constants, 13248)))
+		v232, v233 := v223.ConcatPermute(v227, v231), (*(*vu16)(unsafe.Add(constants, 13312)))
+		v234, v235 := v223.ConcatPermute(v227, v233), (*(*vu16)(unsafe.Add(constants, 13376)))
+		v236, v237 := v224.ConcatPermute(v228, v235), (*(*vu16)(unsafe.Add(constants, 13440)))
+		v238, v239 := v224.ConcatPermute(v228, v237), (*(*vu16)(unsafe.Add(constants, 13504)))
+		v240, v241 := v225.ConcatPermute(v229, v239), (*(*vu16)(unsafe.Add(constants, 13568)))
+		v242, v243 := v225.ConcatPermute(v229, v241), (*(*vu16)(unsafe.Add(constants, 13632)))
+		v244, v245 := v226.ConcatPermute(v230, v243), (*(*vu16)(unsafe.Add(constants, 13696)))
+		v246, v247 := v226.ConcatPermute(v230, v245), (*(*vu16)(unsafe.Add(constants, 13760)))
+		v248, v249 := v232.ConcatPermute(v240, v247), (*(*vu16)(unsafe.Add(constants, 13824)))
+		v250, v251 := v232.ConcatPermute(v240, v249), (*(*vu16)(unsafe.Add(constants, 13888)))
+		v252, v253 := v236.ConcatPermute(v244, v251), (*(*vu16)(unsafe.Add(constants, 13952)))
+		v254, v255 := v236.ConcatPermute(v244, v253), (*(*vu16)(unsafe.Add(constants, 14016)))
+		v256, v257 := v234.ConcatPermute(v242, v255), (*(*vu16)(unsafe.Add(constants, 14080)))
+		v258, v259 := v234.ConcatPermute(v242, v257), (*(*vu16)(unsafe.Add(constants, 14144)))
+		v260, v261 := v238.ConcatPermute(v246, v259), (*(*vu16)(unsafe.Add(constants, 14208)))
 		v262, v263, v264, v265, v266, v267 := v238.ConcatPermute(v246, v261), v248.Add(v256), v252.Add(v260), v248.Sub(v256), v252.Sub(v260), v250.Add(v258)
 		v268, v269, v270, v271 := v254.Add(v262), v250.Sub(v258), v254.Sub(v262), v263.Add(v267)
 		v272, v273, v274, v275, v276, v277, v278 := v264.Add(v268), v263.Sub(v267), v264.Sub(v268), v265.Add(v270), v265.Sub(v270), v266.Sub(v269), v266.Add(v269)
-		v279, v280 := (*(*vf16)(unsafe.Add(constants, 14528))), (*(*vf16)(unsafe.Add(constants, 14592)))
+		v279, v280 := (*(*vf16)(unsafe.Add(constants, 14272))), (*(*vf16)(unsafe.Add(constants, 14336)))
 		v281, v282 := v277.Mul(v280), v280.Mul(v275)
-		v283, v284, v285 := v275.MulAddEvenSubOdd(v279, v281), v277.MulAddOddSubEven(v279, v282), (*(*vf16)(unsafe.Add(constants, 14656)))
-		v286 := (*(*vf16)(unsafe.Add(constants, 14720)))
+		v283, v284, v285 := v275.MulAddEvenSubOdd(v279, v281), v277.MulAddOddSubEven(v279, v282), (*(*vf16)(unsafe.Add(constants, 14400)))
+		v286 := (*(*vf16)(unsafe.Add(constants, 14464)))
 		v287, v288 := v274.Mul(v286), v286.Mul(v273)
-		v289, v290, v291 := v273.MulAddEvenSubOdd(v285, v287), v274.MulAddOddSubEven(v285, v288), (*(*vf16)(unsafe.Add(constants, 14784)))
-		v292 := (*(*vf16)(unsafe.Add(constants, 14848)))
+		v289, v290, v291 := v273.MulAddEvenSubOdd(v285, v287), v274.MulAddOddSubEven(v285, v288), (*(*vf16)(unsafe.Add(constants, 14528)))
+		v292 := (*(*vf16)(unsafe.Add(constants, 14592)))
 		v293, v294 := v278.Mul(v292), v292.Mul(v276)
 		v295, v296, v297, v298 := v276.MulAddEvenSubOdd(v291, v293), v278.MulAddOddSubEven(v291, v294), (*(*vf16)(p)), (*(*vf16)(unsafe.Add(p, 64)))
 		v299, v300 := v297.ToBits().InterleaveLoGrouped(v197.ToBits()).BitsToFloat32(), v297.ToBits().InterleaveHiGrouped(v197.ToBits()).BitsToFloat32()
@@ -1763,7 +1751,7 @@ func scatterx16(p unsafe.Pointer, series []unsafe.Pointer) {
 
 //go:norace
 //go:nocheckptr
-func gatherx16(p unsafe.Pointer, series []unsafe.Pointer) {
+func gatherx16(p, q unsafe.Pointer, series []unsafe.Pointer) {
 	constants := constantsx16
 	_ = series[15]
 	for back := 0; back > -512; {
@@ -1833,97 +1821,97 @@ func gatherx16(p unsafe.Pointer, series []unsafe.Pointer) {
 		v173, v174 := v165.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v161), v165.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v161)
 		v175, v176 := v167.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v163), v167.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v163)
 		(*(*vf16)(p)), (*(*vf16)(unsafe.Add(p, 64))) = v173, v175
-		v177, v178 := (*(*vf16)(unsafe.Add(constants, 14912))), (*(*vf16)(unsafe.Add(constants, 14976)))
+		v177, v178 := (*(*vf16)(unsafe.Add(constants, 14656))), (*(*vf16)(unsafe.Add(constants, 14720)))
 		v179, v180 := v38.Mul(v178), v178.Mul(v40)
-		v181, v182, v183 := v40.MulAddEvenSubOdd(v177, v179), v38.MulAddOddSubEven(v177, v180), (*(*vf16)(unsafe.Add(constants, 15040)))
-		v184 := (*(*vf16)(unsafe.Add(constants, 15104)))
+		v181, v182, v183 := v40.MulAddEvenSubOdd(v177, v179), v38.MulAddOddSubEven(v177, v180), (*(*vf16)(unsafe.Add(constants, 14784)))
+		v184 := (*(*vf16)(unsafe.Add(constants, 14848)))
 		v185, v186 := v82.Mul(v184), v184.Mul(v84)
-		v187, v188, v189 := v84.MulAddEvenSubOdd(v183, v185), v82.MulAddOddSubEven(v183, v186), (*(*vf16)(unsafe.Add(constants, 15168)))
-		v190 := (*(*vf16)(unsafe.Add(constants, 15232)))
+		v187, v188, v189 := v84.MulAddEvenSubOdd(v183, v185), v82.MulAddOddSubEven(v183, v186), (*(*vf16)(unsafe.Add(constants, 14912)))
+		v190 := (*(*vf16)(unsafe.Add(constants, 14976)))
 		v191, v192 := v126.Mul(v190), v190.Mul(v128)
 		v193, v194, v195, v196, v197 := v128.MulAddEvenSubOdd(v189, v191), v126.MulAddOddSubEven(v189, v192), v172.Add(v187), v170.Add(v188), v172.Sub(v187)
 		v198, v199, v200, v201, v202 := v170.Sub(v188), v193.Add(v181), v194.Add(v182), v193.Sub(v181), v194.Sub(v182)
 		v203, v204, v205, v206, v207, v208, v209 := v195.Add(v199), v196.Add(v200), v195.Sub(v199), v196.Sub(v200), v197.Add(v202), v197.Sub(v202), v198.Sub(v201)
-		v210, v211 := v198.Add(v201), (*(*vu16)(unsafe.Add(constants, 15296)))
-		v212, v213 := v206.ConcatPermute(v210, v211), (*(*vu16)(unsafe.Add(constants, 15360)))
-		v214, v215 := v206.ConcatPermute(v210, v213), (*(*vu16)(unsafe.Add(constants, 15424)))
-		v216, v217 := v205.ConcatPermute(v208, v215), (*(*vu16)(unsafe.Add(constants, 15488)))
-		v218, v219 := v205.ConcatPermute(v208, v217), (*(*vu16)(unsafe.Add(constants, 15552)))
-		v220, v221 := v204.ConcatPermute(v209, v219), (*(*vu16)(unsafe.Add(constants, 15616)))
-		v222, v223 := v204.ConcatPermute(v209, v221), (*(*vu16)(unsafe.Add(constants, 15680)))
-		v224, v225 := v203.ConcatPermute(v207, v223), (*(*vu16)(unsafe.Add(constants, 15744)))
-		v226, v227 := v203.ConcatPermute(v207, v225), (*(*vu16)(unsafe.Add(constants, 15808)))
-		v228, v229 := v222.ConcatPermute(v214, v227), (*(*vu16)(unsafe.Add(constants, 15872)))
-		v230, v231 := v222.ConcatPermute(v214, v229), (*(*vu16)(unsafe.Add(constants, 15936)))
-		v232, v233 := v226.ConcatPermute(v218, v231), (*(*vu16)(unsafe.Add(constants, 16000)))
-		v234, v235 := v226.ConcatPermute(v218, v233), (*(*vu16)(unsafe.Add(constants, 16064)))
-		v236, v237 := v220.ConcatPermute(v212, v235), (*(*vu16)(unsafe.Add(constants, 16128)))
-		v238, v239 := v220.ConcatPermute(v212, v237), (*(*vu16)(unsafe.Add(constants, 16192)))
-		v240, v241 := v224.ConcatPermute(v216, v239), (*(*vu16)(unsafe.Add(constants, 16256)))
+		v210, v211 := v198.Add(v201), (*(*vu16)(unsafe.Add(constants, 15040)))
+		v212, v213 := v206.ConcatPermute(v210, v211), (*(*vu16)(unsafe.Add(constants, 15104)))
+		v214, v215 := v206.ConcatPermute(v210, v213), (*(*vu16)(unsafe.Add(constants, 15168)))
+		v216, v217 := v205.ConcatPermute(v208, v215), (*(*vu16)(unsafe.Add(constants, 15232)))
+		v218, v219 := v205.ConcatPermute(v208, v217), (*(*vu16)(unsafe.Add(constants, 15296)))
+		v220, v221 := v204.ConcatPermute(v209, v219), (*(*vu16)(unsafe.Add(constants, 15360)))
+		v222, v223 := v204.ConcatPermute(v209, v221), (*(*vu16)(unsafe.Add(constants, 15424)))
+		v224, v225 := v203.ConcatPermute(v207, v223), (*(*vu16)(unsafe.Add(constants, 15488)))
+		v226, v227 := v203.ConcatPermute(v207, v225), (*(*vu16)(unsafe.Add(constants, 15552)))
+		v228, v229 := v222.ConcatPermute(v214, v227), (*(*vu16)(unsafe.Add(constants, 15616)))
+		v230, v231 := v222.ConcatPermute(v214, v229), (*(*vu16)(unsafe.Add(constants, 15680)))
+		v232, v233 := v226.ConcatPermute(v218, v231), (*(*vu16)(unsafe.Add(constants, 15744)))
+		v234, v235 := v226.ConcatPermute(v218, v233), (*(*vu16)(unsafe.Add(constants, 15808)))
+		v236, v237 := v220.ConcatPermute(v212, v235), (*(*vu16)(unsafe.Add(constants, 15872)))
+		v238, v239 := v220.ConcatPermute(v212, v237), (*(*vu16)(unsafe.Add(constants, 15936)))
+		v240, v241 := v224.ConcatPermute(v216, v239), (*(*vu16)(unsafe.Add(constants, 16000)))
 		v242 := v224.ConcatPermute(v216, v241)
 		(*(*vf16)(unsafe.Add(p, 1920))), (*(*vf16)(unsafe.Add(p, 1984))) = v230, v234
 		(*(*vf16)(unsafe.Add(p, 1408))), (*(*vf16)(unsafe.Add(p, 1472))) = v238, v242
 		(*(*vf16)(unsafe.Add(p, 896))), (*(*vf16)(unsafe.Add(p, 960))) = v228, v232
 		(*(*vf16)(unsafe.Add(p, 384))), (*(*vf16)(unsafe.Add(p, 448))) = v236, v240
-		v243, v244 := (*(*vf16)(unsafe.Add(constants, 16320))), (*(*vf16)(unsafe.Add(constants, 16384)))
+		v243, v244 := (*(*vf16)(unsafe.Add(constants, 16064))), (*(*vf16)(unsafe.Add(constants, 16128)))
 		v245, v246 := v42.Mul(v244), v244.Mul(v44)
-		v247, v248, v249 := v44.MulAddEvenSubOdd(v243, v245), v42.MulAddOddSubEven(v243, v246), (*(*vf16)(unsafe.Add(constants, 16448)))
-		v250 := (*(*vf16)(unsafe.Add(constants, 16512)))
+		v247, v248, v249 := v44.MulAddEvenSubOdd(v243, v245), v42.MulAddOddSubEven(v243, v246), (*(*vf16)(unsafe.Add(constants, 16192)))
+		v250 := (*(*vf16)(unsafe.Add(constants, 16256)))
 		v251, v252 := v86.Mul(v250), v250.Mul(v88)
-		v253, v254, v255 := v88.MulAddEvenSubOdd(v249, v251), v86.MulAddOddSubEven(v249, v252), (*(*vf16)(unsafe.Add(constants, 16576)))
-		v256 := (*(*vf16)(unsafe.Add(constants, 16640)))
+		v253, v254, v255 := v88.MulAddEvenSubOdd(v249, v251), v86.MulAddOddSubEven(v249, v252), (*(*vf16)(unsafe.Add(constants, 16320)))
+		v256 := (*(*vf16)(unsafe.Add(constants, 16384)))
 		v257, v258 := v130.Mul(v256), v256.Mul(v132)
 		v259, v260, v261, v262, v263 := v132.MulAddEvenSubOdd(v255, v257), v130.MulAddOddSubEven(v255, v258), v176.Add(v253), v174.Add(v254), v176.Sub(v253)
 		v264, v265, v266, v267, v268 := v174.Sub(v254), v259.Add(v247), v260.Add(v248), v259.Sub(v247), v260.Sub(v248)
 		v269, v270, v271, v272, v273, v274, v275 := v261.Add(v265), v262.Add(v266), v261.Sub(v265), v262.Sub(v266), v263.Add(v268), v263.Sub(v268), v264.Sub(v267)
-		v276, v277 := v264.Add(v267), (*(*vu16)(unsafe.Add(constants, 16704)))
-		v278, v279 := v272.ConcatPermute(v276, v277), (*(*vu16)(unsafe.Add(constants, 16768)))
-		v280, v281 := v272.ConcatPermute(v276, v279), (*(*vu16)(unsafe.Add(constants, 16832)))
-		v282, v283 := v271.ConcatPermute(v274, v281), (*(*vu16)(unsafe.Add(constants, 16896)))
-		v284, v285 := v271.ConcatPermute(v274, v283), (*(*vu16)(unsafe.Add(constants, 16960)))
-		v286, v287 := v270.ConcatPermute(v275, v285), (*(*vu16)(unsafe.Add(constants, 17024)))
-		v288, v289 := v270.ConcatPermute(v275, v287), (*(*vu16)(unsafe.Add(constants, 17088)))
-		v290, v291 := v269.ConcatPermute(v273, v289), (*(*vu16)(unsafe.Add(constants, 17152)))
-		v292, v293 := v269.ConcatPermute(v273, v291), (*(*vu16)(unsafe.Add(constants, 17216)))
-		v294, v295 := v288.ConcatPermute(v280, v293), (*(*vu16)(unsafe.Add(constants, 17280)))
-		v296, v297 := v288.ConcatPermute(v280, v295), (*(*vu16)(unsafe.Add(constants, 17344)))
-		v298, v299 := v292.ConcatPermute(v284, v297), (*(*vu16)(unsafe.Add(constants, 17408)))
-		v300, v301 := v292.ConcatPermute(v284, v299), (*(*vu16)(unsafe.Add(constants, 17472)))
-		v302, v303 := v286.ConcatPermute(v278, v301), (*(*vu16)(unsafe.Add(constants, 17536)))
-		v304, v305 := v286.ConcatPermute(v278, v303), (*(*vu16)(unsafe.Add(constants, 17600)))
-		v306, v307 := v290.ConcatPermute(v282, v305), (*(*vu16)(unsafe.Add(constants, 17664)))
+		v276, v277 := v264.Add(v267), (*(*vu16)(unsafe.Add(constants, 16448)))
+		v278, v279 := v272.ConcatPermute(v276, v277), (*(*vu16)(unsafe.Add(constants, 16512)))
+		v280, v281 := v272.ConcatPermute(v276, v279), (*(*vu16)(unsafe.Add(constants, 16576)))
+		v282, v283 := v271.ConcatPermute(v274, v281), (*(*vu16)(unsafe.Add(constants, 16640)))
+		v284, v285 := v271.ConcatPermute(v274, v283), (*(*vu16)(unsafe.Add(constants, 16704)))
+		v286, v287 := v270.ConcatPermute(v275, v285), (*(*vu16)(unsafe.Add(constants, 16768)))
+		v288, v289 := v270.ConcatPermute(v275, v287), (*(*vu16)(unsafe.Add(constants, 16832)))
+		v290, v291 := v269.ConcatPermute(v273, v289), (*(*vu16)(unsafe.Add(constants, 16896)))
+		v292, v293 := v269.ConcatPermute(v273, v291), (*(*vu16)(unsafe.Add(constants, 16960)))
+		v294, v295 := v288.ConcatPermute(v280, v293), (*(*vu16)(unsafe.Add(constants, 17024)))
+		v296, v297 := v288.ConcatPermute(v280, v295), (*(*vu16)(unsafe.Add(constants, 17088)))
+		v298, v299 := v292.ConcatPermute(v284, v297), (*(*vu16)(unsafe.Add(constants, 17152)))
+		v300, v301 := v292.ConcatPermute(v284, v299), (*(*vu16)(unsafe.Add(constants, 17216)))
+		v302, v303 := v286.ConcatPermute(v278, v301), (*(*vu16)(unsafe.Add(constants, 17280)))
+		v304, v305 := v286.ConcatPermute(v278, v303), (*(*vu16)(unsafe.Add(constants, 17344)))
+		v306, v307 := v290.ConcatPermute(v282, v305), (*(*vu16)(unsafe.Add(constants, 17408)))
 		v308 := v290.ConcatPermute(v282, v307)
 		(*(*vf16)(unsafe.Add(p, 1792))), (*(*vf16)(unsafe.Add(p, 1856))) = v296, v300
 		(*(*vf16)(unsafe.Add(p, 1280))), (*(*vf16)(unsafe.Add(p, 1344))) = v304, v308
 		(*(*vf16)(unsafe.Add(p, 768))), (*(*vf16)(unsafe.Add(p, 832))) = v294, v298
 		(*(*vf16)(unsafe.Add(p, 256))), (*(*vf16)(unsafe.Add(p, 320))) = v302, v306
-		v309, v310 := (*(*vf16)(unsafe.Add(constants, 17728))), (*(*vf16)(unsafe.Add(constants, 17792)))
+		v309, v310 := (*(*vf16)(unsafe.Add(constants, 17472))), (*(*vf16)(unsafe.Add(constants, 17536)))
 		v311, v312 := v37.Mul(v310), v310.Mul(v39)
-		v313, v314, v315 := v39.MulAddEvenSubOdd(v309, v311), v37.MulAddOddSubEven(v309, v312), (*(*vf16)(unsafe.Add(constants, 17856)))
-		v316 := (*(*vf16)(unsafe.Add(constants, 17920)))
+		v313, v314, v315 := v39.MulAddEvenSubOdd(v309, v311), v37.MulAddOddSubEven(v309, v312), (*(*vf16)(unsafe.Add(constants, 17600)))
+		v316 := (*(*vf16)(unsafe.Add(constants, 17664)))
 		v317, v318 := v81.Mul(v316), v316.Mul(v83)
-		v319, v320, v321 := v83.MulAddEvenSubOdd(v315, v317), v81.MulAddOddSubEven(v315, v318), (*(*vf16)(unsafe.Add(constants, 17984)))
-		v322 := (*(*vf16)(unsafe.Add(constants, 18048)))
+		v319, v320, v321 := v83.MulAddEvenSubOdd(v315, v317), v81.MulAddOddSubEven(v315, v318), (*(*vf16)(unsafe.Add(constants, 17728)))
+		v322 := (*(*vf16)(unsafe.Add(constants, 17792)))
 		v323, v324 := v125.Mul(v322), v322.Mul(v127)
 		v325, v326, v327, v328, v329 := v127.MulAddEvenSubOdd(v321, v323), v125.MulAddOddSubEven(v321, v324), v171.Add(v319), v169.Add(v320), v171.Sub(v319)
 		v330, v331, v332, v333, v334 := v169.Sub(v320), v325.Add(v313), v326.Add(v314), v325.Sub(v313), v326.Sub(v314)
 		v335, v336, v337, v338, v339, v340, v341 := v327.Add(v331), v328.Add(v332), v327.Sub(v331), v328.Sub(v332), v329.Add(v334), v329.Sub(v334), v330.Sub(v333)
-		v342, v343 := v330.Add(v333), (*(*vu16)(unsafe.Add(constants, 18112)))
-		v344, v345 := v338.ConcatPermute(v342, v343), (*(*vu16)(unsafe.Add(constants, 18176)))
-		v346, v347 := v338.ConcatPermute(v342, v345), (*(*vu16)(unsafe.Add(constants, 18240)))
-		v348, v349 := v337.ConcatPermute(v340, v347), (*(*vu16)(unsafe.Add(constants, 18304)))
-		v350, v351 := v337.ConcatPermute(v340, v349), (*(*vu16)(unsafe.Add(constants, 18368)))
-		v352, v353 := v336.ConcatPermute(v341, v351), (*(*vu16)(unsafe.Add(constants, 18432)))
-		v354, v355 := v336.ConcatPermute(v341, v353), (*(*vu16)(unsafe.Add(constants, 18496)))
-		v356, v357 := v335.ConcatPermute(v339, v355), (*(*vu16)(unsafe.Add(constants, 18560)))
-		v358, v359 := v335.ConcatPermute(v339, v357), (*(*vu16)(unsafe.Add(constants, 18624)))
-		v360, v361 := v354.ConcatPermute(v346, v359), (*(*vu16)(unsafe.Add(constants, 18688)))
-		v362, v363 := v354.ConcatPermute(v346, v361), (*(*vu16)(unsafe.Add(constants, 18752)))
-		v364, v365 := v358.ConcatPermute(v350, v363), (*(*vu16)(unsafe.Add(constants, 18816)))
-		v366, v367 := v358.ConcatPermute(v350, v365), (*(*vu16)(unsafe.Add(constants, 18880)))
-		v368, v369 := v352.ConcatPermute(v344, v367), (*(*vu16)(unsafe.Add(constants, 18944)))
-		v370, v371 := v352.ConcatPermute(v344, v369), (*(*vu16)(unsafe.Add(constants, 19008)))
-		v372, v373 := v356.ConcatPermute(v348, v371), (*(*vu16)(unsafe.Add(constants, 19072)))
+		v342, v343 := v330.Add(v333), (*(*vu16)(unsafe.Add(constants, 17856)))
+		v344, v345 := v338.ConcatPermute(v342, v343), (*(*vu16)(unsafe.Add(constants, 17920)))
+		v346, v347 := v338.ConcatPermute(v342, v345), (*(*vu16)(unsafe.Add(constants, 17984)))
+		v348, v349 := v337.ConcatPermute(v340, v347), (*(*vu16)(unsafe.Add(constants, 18048)))
+		v350, v351 := v337.ConcatPermute(v340, v349), (*(*vu16)(unsafe.Add(constants, 18112)))
+		v352, v353 := v336.ConcatPermute(v341, v351), (*(*vu16)(unsafe.Add(constants, 18176)))
+		v354, v355 := v336.ConcatPermute(v341, v353), (*(*vu16)(unsafe.Add(constants, 18240)))
+		v356, v357 := v335.ConcatPermute(v339, v355), (*(*vu16)(unsafe.Add(constants, 18304)))
+		v358, v359 := v335.ConcatPermute(v339, v357), (*(*vu16)(unsafe.Add(constants, 18368)))
+		v360, v361 := v354.ConcatPermute(v346, v359), (*(*vu16)(unsafe.Add(constants, 18432)))
+		v362, v363 := v354.ConcatPermute(v346, v361), (*(*vu16)(unsafe.Add(constants, 18496)))
+		v364, v365 := v358.ConcatPermute(v350, v363), (*(*vu16)(unsafe.Add(constants, 18560)))
+		v366, v367 := v358.ConcatPermute(v350, v365), (*(*vu16)(unsafe.Add(constants, 18624)))
+		v368, v369 := v352.ConcatPermute(v344, v367), (*(*vu16)(unsafe.Add(constants, 18688)))
+		v370, v371 := v352.ConcatPermute(v344, v369), (*(*vu16)(unsafe.Add(constants, 18752)))
+		v372, v373 := v356.ConcatPermute(v348, v371), (*(*vu16)(unsafe.Add(constants, 18816)))
 		v374 := v356.ConcatPermute(v348, v373)
 		(*(*vf16)(unsafe.Add(p, 1664))), (*(*vf16)(unsafe.Add(p, 1728))) = v362, v366
 		(*(*vf16)(unsafe.Add(p, 1152))), (*(*vf16)(unsafe.Add(p, 1216))) = v370, v374
@@ -1931,33 +1919,33 @@ func gatherx16(p unsafe.Pointer, series []unsafe.Pointer) {
 		(*(*vf16)(unsafe.Add(p, 128))), (*(*vf16)(unsafe.Add(p, 192))) = v368, v372
 		v375, v376, v377, v378 := (*(*vf16)(unsafe.Add(p, 1536))), (*(*vf16)(unsafe.Add(p, 1600))), (*(*vf16)(unsafe.Add(p, 1024))), (*(*vf16)(unsafe.Add(p, 1088)))
 		v379, v380, v381, v382 := (*(*vf16)(unsafe.Add(p, 512))), (*(*vf16)(unsafe.Add(p, 576))), (*(*vf16)(p)), (*(*vf16)(unsafe.Add(p, 64)))
-		v383, v384 := (*(*vf16)(unsafe.Add(constants, 19136))), (*(*vf16)(unsafe.Add(constants, 19200)))
+		v383, v384 := (*(*vf16)(unsafe.Add(constants, 18880))), (*(*vf16)(unsafe.Add(constants, 18944)))
 		v385, v386 := v375.Mul(v384), v384.Mul(v376)
-		v387, v388, v389 := v376.MulAddEvenSubOdd(v383, v385), v375.MulAddOddSubEven(v383, v386), (*(*vf16)(unsafe.Add(constants, 19264)))
-		v390 := (*(*vf16)(unsafe.Add(constants, 19328)))
+		v387, v388, v389 := v376.MulAddEvenSubOdd(v383, v385), v375.MulAddOddSubEven(v383, v386), (*(*vf16)(unsafe.Add(constants, 19008)))
+		v390 := (*(*vf16)(unsafe.Add(constants, 19072)))
 		v391, v392 := v377.Mul(v390), v390.Mul(v378)
-		v393, v394, v395 := v378.MulAddEvenSubOdd(v389, v391), v377.MulAddOddSubEven(v389, v392), (*(*vf16)(unsafe.Add(constants, 19392)))
-		v396 := (*(*vf16)(unsafe.Add(constants, 19456)))
+		v393, v394, v395 := v378.MulAddEvenSubOdd(v389, v391), v377.MulAddOddSubEven(v389, v392), (*(*vf16)(unsafe.Add(constants, 19136)))
+		v396 := (*(*vf16)(unsafe.Add(constants, 19200)))
 		v397, v398 := v379.Mul(v396), v396.Mul(v380)
 		v399, v400, v401, v402, v403 := v380.MulAddEvenSubOdd(v395, v397), v379.MulAddOddSubEven(v395, v398), v382.Add(v393), v381.Add(v394), v382.Sub(v393)
 		v404, v405, v406, v407, v408 := v381.Sub(v394), v399.Add(v387), v400.Add(v388), v399.Sub(v387), v400.Sub(v388)
 		v409, v410, v411, v412, v413, v414, v415 := v401.Add(v405), v402.Add(v406), v401.Sub(v405), v402.Sub(v406), v403.Add(v408), v403.Sub(v408), v404.Sub(v407)
-		v416, v417 := v404.Add(v407), (*(*vu16)(unsafe.Add(constants, 19520)))
-		v418, v419 := v412.ConcatPermute(v416, v417), (*(*vu16)(unsafe.Add(constants, 19584)))
-		v420, v421 := v412.ConcatPermute(v416, v419), (*(*vu16)(unsafe.Add(constants, 19648)))
-		v422, v423 := v411.ConcatPermute(v414, v421), (*(*vu16)(unsafe.Add(constants, 19712)))
-		v424, v425 := v411.ConcatPermute(v414, v423), (*(*vu16)(unsafe.Add(constants, 19776)))
-		v426, v427 := v410.ConcatPermute(v415, v425), (*(*vu16)(unsafe.Add(constants, 19840)))
-		v428, v429 := v410.ConcatPermute(v415, v427), (*(*vu16)(unsafe.Add(constants, 19904)))
-		v430, v431 := v409.ConcatPermute(v413, v429), (*(*vu16)(unsafe.Add(constants, 19968)))
-		v432, v433 := v409.ConcatPermute(v413, v431), (*(*vu16)(unsafe.Add(constants, 20032)))
-		v434, v435 := v428.ConcatPermute(v420, v433), (*(*vu16)(unsafe.Add(constants, 20096)))
-		v436, v437 := v428.ConcatPermute(v420, v435), (*(*vu16)(unsafe.Add(constants, 20160)))
-		v438, v439 := v432.ConcatPermute(v424, v437), (*(*vu16)(unsafe.Add(constants, 20224)))
-		v440, v441 := v432.ConcatPermute(v424, v439), (*(*vu16)(unsafe.Add(constants, 20288)))
-		v442, v443 := v426.ConcatPermute(v418, v441), (*(*vu16)(unsafe.Add(constants, 20352)))
-		v444, v445 := v426.ConcatPermute(v418, v443), (*(*vu16)(unsafe.Add(constants, 20416)))
-		v446, v447 := v430.ConcatPermute(v422, v445), (*(*vu16)(unsafe.Add(constants, 20480)))
+		v416, v417 := v404.Add(v407), (*(*vu16)(unsafe.Add(constants, 19264)))
+		v418, v419 := v412.ConcatPermute(v416, v417), (*(*vu16)(unsafe.Add(constants, 19328)))
+		v420, v421 := v412.ConcatPermute(v416, v419), (*(*vu16)(unsafe.Add(constants, 19392)))
+		v422, v423 := v411.ConcatPermute(v414, v421), (*(*vu16)(unsafe.Add(constants, 19456)))
+		v424, v425 := v411.ConcatPermute(v414, v423), (*(*vu16)(unsafe.Add(constants, 19520)))
+		v426, v427 := v410.ConcatPermute(v415, v425), (*(*vu16)(unsafe.Add(constants, 19584)))
+		v428, v429 := v410.ConcatPermute(v415, v427), (*(*vu16)(unsafe.Add(constants, 19648)))
+		v430, v431 := v409.ConcatPermute(v413, v429), (*(*vu16)(unsafe.Add(constants, 19712)))
+		v432, v433 := v409.ConcatPermute(v413, v431), (*(*vu16)(unsafe.Add(constants, 19776)))
+		v434, v435 := v428.ConcatPermute(v420, v433), (*(*vu16)(unsafe.Add(constants, 19840)))
+		v436, v437 := v428.ConcatPermute(v420, v435), (*(*vu16)(unsafe.Add(constants, 19904)))
+		v438, v439 := v432.ConcatPermute(v424, v437), (*(*vu16)(unsafe.Add(constants, 19968)))
+		v440, v441 := v432.ConcatPermute(v424, v439), (*(*vu16)(unsafe.Add(constants, 20032)))
+		v442, v443 := v426.ConcatPermute(v418, v441), (*(*vu16)(unsafe.Add(constants, 20096)))
+		v444, v445 := v426.ConcatPermute(v418, v443), (*(*vu16)(unsafe.Add(constants, 20160)))
+		v446, v447 := v430.ConcatPermute(v422, v445), (*(*vu16)(unsafe.Add(constants, 20224)))
 		v448 := v430.ConcatPermute(v422, v447)
 		(*(*vf16)(unsafe.Add(p, 1536))), (*(*vf16)(unsafe.Add(p, 1600))) = v436, v440
 		(*(*vf16)(unsafe.Add(p, 1024))), (*(*vf16)(unsafe.Add(p, 1088))) = v444, v448
@@ -1975,10 +1963,10 @@ func gatherx16(p unsafe.Pointer, series []unsafe.Pointer) {
 func unpackInt8x16(dst, src unsafe.Pointer, stride, n int) {
 	constants := constantsx16
 	for ; n > 0; n-- {
-		v1, v2 := vu16{}.SetLo(*(*archsimd.Uint32x8)(unsafe.Add(src, 0))), *(*vu16)(unsafe.Add(constants, 20544))
-		v3, v4 := v1.Permute(v2), *(*vu16)(unsafe.Add(constants, 20608))
+		v1, v2 := vu16{}.SetLo(*(*archsimd.Uint32x8)(unsafe.Add(src, 0))), *(*vu16)(unsafe.Add(constants, 20288))
+		v3, v4 := v1.Permute(v2), *(*vu16)(unsafe.Add(constants, 20352))
 		v5 := v3.ShiftLeft(v4)
-		v6, v7 := v5.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), *(*vu16)(unsafe.Add(constants, 20672))
+		v6, v7 := v5.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), *(*vu16)(unsafe.Add(constants, 20416))
 		v8 := v3.ShiftLeft(v7)
 		v9 := v8.BitsToInt32().ShiftAllRight(24).ConvertToFloat32()
 		(*(*vf16)(dst)), (*(*vf16)(unsafe.Add(dst, 64))) = v6, v9
@@ -1993,8 +1981,8 @@ func unpackInt8x16(dst, src unsafe.Pointer, stride, n int) {
 func unpackFloat32x16(dst, src unsafe.Pointer, stride, n int) {
 	constants := constantsx16
 	for ; n > 0; n-- {
-		v1, v2, v3 := (*(*vf16)(src)), (*(*vf16)(unsafe.Add(src, 64))), (*(*vu16)(unsafe.Add(constants, 20736)))
-		v4, v5 := v1.ConcatPermute(v2, v3), (*(*vu16)(unsafe.Add(constants, 20800)))
+		v1, v2, v3 := (*(*vf16)(src)), (*(*vf16)(unsafe.Add(src, 64))), (*(*vu16)(unsafe.Add(constants, 20480)))
+		v4, v5 := v1.ConcatPermute(v2, v3), (*(*vu16)(unsafe.Add(constants, 20544)))
 		v6 := v1.ConcatPermute(v2, v5)
 		(*(*vf16)(dst)), (*(*vf16)(unsafe.Add(dst, 64))) = v4, v6
 		dst = unsafe.Add(dst, 128)
@@ -2470,8 +2458,8 @@ func foldChannelsx16(dst, x, g, w unsafe.Pointer) {
 		v286, v287 := v285.MulAdd(v272, v264), *(*vf16)(unsafe.Add(constants, 512))
 		v288, v289 := v260.Mul(v287), *(*vf16)(unsafe.Add(constants, 576))
 		v290, v291 := v259.Mul(v289), v259.MulAdd(v287, v288)
-		v292, v293 := v260.MulAdd(v287, v290), *(*vf16)(unsafe.Add(constants, 8896))
-		v294, v295 := v267.Mul(v293), *(*vf16)(unsafe.Add(constants, 20864))
+		v292, v293 := v260.MulAdd(v287, v290), *(*vf16)(unsafe.Add(constants, 8640))
+		v294, v295 := v267.Mul(v293), *(*vf16)(unsafe.Add(constants, 20608))
 		v296, v297, v298 := v266.Mul(v295), v274.Mul(v287), v273.Mul(v289)
 		v299, v300, v301, v302, v303, v304 := v273.MulAdd(v289, v297), v274.MulAdd(v289, v298), v252.Add(v294), v253.Add(v296), v252.Sub(v294), v253.Sub(v296)
 		v305, v306, v307, v308 := v291.Add(v299), v292.Add(v300), v291.Sub(v299), v292.Sub(v300)
@@ -2495,8 +2483,8 @@ func foldChannelsx16(dst, x, g, w unsafe.Pointer) {
 		v341 := *(*vf16)(unsafe.Add(constants, 512))
 		v342, v343 := v278.Mul(v341), *(*vf16)(unsafe.Add(constants, 576))
 		v344, v345 := v276.Mul(v343), v276.MulAdd(v341, v342)
-		v346, v347 := v278.MulAdd(v341, v344), *(*vf16)(unsafe.Add(constants, 8896))
-		v348, v349 := v282.Mul(v347), *(*vf16)(unsafe.Add(constants, 20864))
+		v346, v347 := v278.MulAdd(v341, v344), *(*vf16)(unsafe.Add(constants, 8640))
+		v348, v349 := v282.Mul(v347), *(*vf16)(unsafe.Add(constants, 20608))
 		v350, v351, v352 := v280.Mul(v349), v286.Mul(v341), v284.Mul(v343)
 		v353, v354, v355, v356, v357, v358 := v284.MulAdd(v343, v351), v286.MulAdd(v343, v352), v269.Add(v348), v271.Add(v350), v269.Sub(v348), v271.Sub(v350)
 		v359, v360, v361, v362 := v345.Add(v353), v346.Add(v354), v345.Sub(v353), v346.Sub(v354)
@@ -2807,8 +2795,8 @@ func foldChannelsRealx16(dst, x, g, w unsafe.Pointer) {
 			v189 := *(*vf16)(unsafe.Add(constants, 512))
 			v190, v191 := v184.Mul(v189), *(*vf16)(unsafe.Add(constants, 576))
 			v192, v193 := v183.Mul(v191), v183.MulAdd(v189, v190)
-			v194, v195 := v184.MulAdd(v189, v192), *(*vf16)(unsafe.Add(constants, 8896))
-			v196, v197 := v186.Mul(v195), *(*vf16)(unsafe.Add(constants, 20864))
+			v194, v195 := v184.MulAdd(v189, v192), *(*vf16)(unsafe.Add(constants, 8640))
+			v196, v197 := v186.Mul(v195), *(*vf16)(unsafe.Add(constants, 20608))
 			v198, v199, v200 := v185.Mul(v197), v188.Mul(v189), v187.Mul(v191)
 			v201, v202, v203, v204, v205, v206 := v187.MulAdd(v191, v199), v188.MulAdd(v191, v200), v181.Add(v196), v182.Add(v198), v181.Sub(v196), v182.Sub(v198)
 			v207, v208, v209, v210 := v193.Add(v201), v194.Add(v202), v193.Sub(v201), v194.Sub(v202)
@@ -3104,36 +3092,36 @@ func unfoldx16(dst, frames, g unsafe.Pointer, back int) {
 		v600, v601 := v599.MulAdd(v585, v570), (*(*vf16)(unsafe.Add(frames, 29504)))
 		v602, v603 := v601.MulAdd(v585, v572), (*(*vf16)(unsafe.Add(frames, 40064)))
 		v604, v605 := v603.MulAdd(v588, v574), (*(*vf16)(unsafe.Add(frames, 40128)))
-		v606, v607, v608 := v605.MulAdd(v588, v576), unsafe.Add(dst, -0*back), (*(*vu16)(unsafe.Add(constants, 20928)))
-		v609, v610 := v592.ConcatPermute(v594, v608), (*(*vu16)(unsafe.Add(constants, 20992)))
+		v606, v607, v608 := v605.MulAdd(v588, v576), unsafe.Add(dst, -0*back), (*(*vu16)(unsafe.Add(constants, 20672)))
+		v609, v610 := v592.ConcatPermute(v594, v608), (*(*vu16)(unsafe.Add(constants, 20736)))
 		v611 := v592.ConcatPermute(v594, v610)
 		(*(*vf16)(v607)), (*(*vf16)(unsafe.Add(v607, 64))) = v609, v611
-		v612, v613 := unsafe.Add(dst, -1*back), (*(*vu16)(unsafe.Add(constants, 21056)))
-		v614, v615 := v596.ConcatPermute(v598, v613), (*(*vu16)(unsafe.Add(constants, 21120)))
+		v612, v613 := unsafe.Add(dst, -1*back), (*(*vu16)(unsafe.Add(constants, 20800)))
+		v614, v615 := v596.ConcatPermute(v598, v613), (*(*vu16)(unsafe.Add(constants, 20864)))
 		v616 := v596.ConcatPermute(v598, v615)
 		(*(*vf16)(v612)), (*(*vf16)(unsafe.Add(v612, 64))) = v614, v616
-		v617, v618 := unsafe.Add(dst, -2*back), (*(*vu16)(unsafe.Add(constants, 21184)))
-		v619, v620 := v600.ConcatPermute(v602, v618), (*(*vu16)(unsafe.Add(constants, 21248)))
+		v617, v618 := unsafe.Add(dst, -2*back), (*(*vu16)(unsafe.Add(constants, 20928)))
+		v619, v620 := v600.ConcatPermute(v602, v618), (*(*vu16)(unsafe.Add(constants, 20992)))
 		v621 := v600.ConcatPermute(v602, v620)
 		(*(*vf16)(v617)), (*(*vf16)(unsafe.Add(v617, 64))) = v619, v621
-		v622, v623 := unsafe.Add(dst, -3*back), (*(*vu16)(unsafe.Add(constants, 21312)))
-		v624, v625 := v604.ConcatPermute(v606, v623), (*(*vu16)(unsafe.Add(constants, 21376)))
+		v622, v623 := unsafe.Add(dst, -3*back), (*(*vu16)(unsafe.Add(constants, 21056)))
+		v624, v625 := v604.ConcatPermute(v606, v623), (*(*vu16)(unsafe.Add(constants, 21120)))
 		v626 := v604.ConcatPermute(v606, v625)
 		(*(*vf16)(v622)), (*(*vf16)(unsafe.Add(v622, 64))) = v624, v626
-		v627, v628 := unsafe.Add(dst, -4*back), (*(*vu16)(unsafe.Add(constants, 21440)))
-		v629, v630 := v579.ConcatPermute(v581, v628), (*(*vu16)(unsafe.Add(constants, 21504)))
+		v627, v628 := unsafe.Add(dst, -4*back), (*(*vu16)(unsafe.Add(constants, 21184)))
+		v629, v630 := v579.ConcatPermute(v581, v628), (*(*vu16)(unsafe.Add(constants, 21248)))
 		v631 := v579.ConcatPermute(v581, v630)
 		(*(*vf16)(v627)), (*(*vf16)(unsafe.Add(v627, 64))) = v629, v631
-		v632, v633 := unsafe.Add(dst, -5*back), (*(*vu16)(unsafe.Add(constants, 21568)))
-		v634, v635 := v583.ConcatPermute(v584, v633), (*(*vu16)(unsafe.Add(constants, 21632)))
+		v632, v633 := unsafe.Add(dst, -5*back), (*(*vu16)(unsafe.Add(constants, 21312)))
+		v634, v635 := v583.ConcatPermute(v584, v633), (*(*vu16)(unsafe.Add(constants, 21376)))
 		v636 := v583.ConcatPermute(v584, v635)
 		(*(*vf16)(v632)), (*(*vf16)(unsafe.Add(v632, 64))) = v634, v636
-		v637, v638 := unsafe.Add(dst, -6*back), (*(*vu16)(unsafe.Add(constants, 21696)))
-		v639, v640 := v586.ConcatPermute(v587, v638), (*(*vu16)(unsafe.Add(constants, 21760)))
+		v637, v638 := unsafe.Add(dst, -6*back), (*(*vu16)(unsafe.Add(constants, 21440)))
+		v639, v640 := v586.ConcatPermute(v587, v638), (*(*vu16)(unsafe.Add(constants, 21504)))
 		v641 := v586.ConcatPermute(v587, v640)
 		(*(*vf16)(v637)), (*(*vf16)(unsafe.Add(v637, 64))) = v639, v641
-		v642, v643 := unsafe.Add(dst, -7*back), (*(*vu16)(unsafe.Add(constants, 21824)))
-		v644, v645 := v589.ConcatPermute(v590, v643), (*(*vu16)(unsafe.Add(constants, 21888)))
+		v642, v643 := unsafe.Add(dst, -7*back), (*(*vu16)(unsafe.Add(constants, 21568)))
+		v644, v645 := v589.ConcatPermute(v590, v643), (*(*vu16)(unsafe.Add(constants, 21632)))
 		v646 := v589.ConcatPermute(v590, v645)
 		(*(*vf16)(v642)), (*(*vf16)(unsafe.Add(v642, 64))) = v644, v646
 		dst = unsafe.Add(dst, -8*back)
@@ -3189,6 +3177,20 @@ var constantsx16 = unsafe.Pointer(&fft.AlignedCopy([]uint32{
 	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
 	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
 	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15, 0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15, 0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15, 0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15,
+	0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e, 0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e, 0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e, 0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e,
+	0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3, 0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3, 0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3, 0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3,
+	0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3, 0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3, 0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3, 0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3,
+	0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e, 0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e, 0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e, 0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e,
+	0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15, 0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15, 0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15, 0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15,
 	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
 	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
 	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
@@ -3205,50 +3207,18 @@ var constantsx16 = unsafe.Pointer(&fft.AlignedCopy([]uint32{
 	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
 	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
 	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
-	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
-	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
-	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
-	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
-	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
-	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
-	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
-	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
-	0x3f800000, 0x3f800000, 0x3f6c835e, 0x3f6c835e, 0x3f800000, 0x3f800000, 0x3f6c835e, 0x3f6c835e, 0x3f800000, 0x3f800000, 0x3f6c835e, 0x3f6c835e, 0x3f800000, 0x3f800000, 0x3f6c835e, 0x3f6c835e,
-	0x80000000, 0x0, 0xbec3ef15, 0x3ec3ef15, 0x80000000, 0x0, 0xbec3ef15, 0x3ec3ef15, 0x80000000, 0x0, 0xbec3ef15, 0x3ec3ef15, 0x80000000, 0x0, 0xbec3ef15, 0x3ec3ef15,
-	0x3f800000, 0x3f800000, 0x3f3504f3, 0x3f3504f3, 0x3f800000, 0x3f800000, 0x3f3504f3, 0x3f3504f3, 0x3f800000, 0x3f800000, 0x3f3504f3, 0x3f3504f3, 0x3f800000, 0x3f800000, 0x3f3504f3, 0x3f3504f3,
-	0x80000000, 0x0, 0xbf3504f3, 0x3f3504f3, 0x80000000, 0x0, 0xbf3504f3, 0x3f3504f3, 0x80000000, 0x0, 0xbf3504f3, 0x3f3504f3, 0x80000000, 0x0, 0xbf3504f3, 0x3f3504f3,
-	0x3f800000, 0x3f800000, 0x3ec3ef15, 0x3ec3ef15, 0x3f800000, 0x3f800000, 0x3ec3ef15, 0x3ec3ef15, 0x3f800000, 0x3f800000, 0x3ec3ef15, 0x3ec3ef15, 0x3f800000, 0x3f800000, 0x3ec3ef15, 0x3ec3ef15,
-	0x80000000, 0x0, 0xbf6c835e, 0x3f6c835e, 0x80000000, 0x0, 0xbf6c835e, 0x3f6c835e, 0x80000000, 0x0, 0xbf6c835e, 0x3f6c835e, 0x80000000, 0x0, 0xbf6c835e, 0x3f6c835e,
-	0x3f800000, 0x3f800000, 0x248d3132, 0x248d3132, 0x3f800000, 0x3f800000, 0x248d3132, 0x248d3132, 0x3f800000, 0x3f800000, 0x248d3132, 0x248d3132, 0x3f800000, 0x3f800000, 0x248d3132, 0x248d3132,
-	0x80000000, 0x0, 0xbf800000, 0x3f800000, 0x80000000, 0x0, 0xbf800000, 0x3f800000, 0x80000000, 0x0, 0xbf800000, 0x3f800000, 0x80000000, 0x0, 0xbf800000, 0x3f800000,
-	0x3f800000, 0x3f800000, 0xbec3ef15, 0xbec3ef15, 0x3f800000, 0x3f800000, 0xbec3ef15, 0xbec3ef15, 0x3f800000, 0x3f800000, 0xbec3ef15, 0xbec3ef15, 0x3f800000, 0x3f800000, 0xbec3ef15, 0xbec3ef15,
-	0x80000000, 0x0, 0xbf6c835e, 0x3f6c835e, 0x80000000, 0x0, 0xbf6c835e, 0x3f6c835e, 0x80000000, 0x0, 0xbf6c835e, 0x3f6c835e, 0x80000000, 0x0, 0xbf6c835e, 0x3f6c835e,
-	0x3f800000, 0x3f800000, 0xbf3504f3, 0xbf3504f3, 0x3f800000, 0x3f800000, 0xbf3504f3, 0xbf3504f3, 0x3f800000, 0x3f800000, 0xbf3504f3, 0xbf3504f3, 0x3f800000, 0x3f800000, 0xbf3504f3, 0xbf3504f3,
-	0x80000000, 0x0, 0xbf3504f3, 0x3f3504f3, 0x80000000, 0x0, 0xbf3504f3, 0x3f3504f3, 0x80000000, 0x0, 0xbf3504f3, 0x3f3504f3, 0x80000000, 0x0, 0xbf3504f3, 0x3f3504f3,
-	0x3f800000, 0x3f800000, 0xbf6c835e, 0xbf6c835e, 0x3f800000, 0x3f800000, 0xbf6c835e, 0xbf6c835e, 0x3f800000, 0x3f800000, 0xbf6c835e, 0xbf6c835e, 0x3f800000, 0x3f800000, 0xbf6c835e, 0xbf6c835e,
-	0x80000000, 0x0, 0xbec3ef15, 0x3ec3ef15, 0x80000000, 0x0, 0xbec3ef15, 0x3ec3ef15, 0x80000000, 0x0, 0xbec3ef15, 0x3ec3ef15, 0x80000000, 0x0, 0xbec3ef15, 0x3ec3ef15,
-	0x3f800000, 0x3f800000, 0xbf6c835e, 0xbf6c835e, 0x3f800000, 0x3f800000, 0xbf6c835e, 0xbf6c835e, 0x3f800000, 0x3f800000, 0xbf6c835e, 0xbf6c835e, 0x3f800000, 0x3f800000, 0xbf6c835e, 0xbf6c835e,
-	0x80000000, 0x0, 0xbec3ef15, 0x3ec3ef15, 0x80000000, 0x0, 0xbec3ef15, 0x3ec3ef15, 0x80000000, 0x0, 0xbec3ef15, 0x3ec3ef15, 0x80000000, 0x0, 0xbec3ef15, 0x3ec3ef15,
-	0x3f800000, 0x3f800000, 0xbf3504f3, 0xbf3504f3, 0x3f800000, 0x3f800000, 0xbf3504f3, 0xbf3504f3, 0x3f800000, 0x3f800000, 0xbf3504f3, 0xbf3504f3, 0x3f800000, 0x3f800000, 0xbf3504f3, 0xbf3504f3,
-	0x80000000, 0x0, 0xbf3504f3, 0x3f3504f3, 0x80000000, 0x0, 0xbf3504f3, 0x3f3504f3, 0x80000000, 0x0, 0xbf3504f3, 0x3f3504f3, 0x80000000, 0x0, 0xbf3504f3, 0x3f3504f3,
-	0x3f800000, 0x3f800000, 0xbec3ef15, 0xbec3ef15, 0x3f800000, 0x3f800000, 0xbec3ef15, 0xbec3ef15, 0x3f800000, 0x3f800000, 0xbec3ef15, 0xbec3ef15, 0x3f800000, 0x3f800000, 0xbec3ef15, 0xbec3ef15,
-	0x80000000, 0x0, 0xbf6c835e, 0x3f6c835e, 0x80000000, 0x0, 0xbf6c835e, 0x3f6c835e, 0x80000000, 0x0, 0xbf6c835e, 0x3f6c835e, 0x80000000, 0x0, 0xbf6c835e, 0x3f6c835e,
-	0x3f800000, 0x3f800000, 0x248d3132, 0x248d3132, 0x3f800000, 0x3f800000, 0x248d3132, 0x248d3132, 0x3f800000, 0x3f800000, 0x248d3132, 0x248d3132, 0x3f800000, 0x3f800000, 0x248d3132, 0x248d3132,
-	0x80000000, 0x0, 0xbf800000, 0x3f800000, 0x80000000, 0x0, 0xbf800000, 0x3f800000, 0x80000000, 0x0, 0xbf800000, 0x3f800000, 0x80000000, 0x0, 0xbf800000, 0x3f800000,
-	0x3f800000, 0x3f800000, 0x3ec3ef15, 0x3ec3ef15, 0x3f800000, 0x3f800000, 0x3ec3ef15, 0x3ec3ef15, 0x3f800000, 0x3f800000, 0x3ec3ef15, 0x3ec3ef15, 0x3f800000, 0x3f800000, 0x3ec3ef15, 0x3ec3ef15,
-	0x80000000, 0x0, 0xbf6c835e, 0x3f6c835e, 0x80000000, 0x0, 0xbf6c835e, 0x3f6c835e, 0x80000000, 0x0, 0xbf6c835e, 0x3f6c835e, 0x80000000, 0x0, 0xbf6c835e, 0x3f6c835e,
-	0x3f800000, 0x3f800000, 0x3f3504f3, 0x3f3504f3, 0x3f800000, 0x3f800000, 0x3f3504f3, 0x3f3504f3, 0x3f800000, 0x3f800000, 0x3f3504f3, 0x3f3504f3, 0x3f800000, 0x3f800000, 0x3f3504f3, 0x3f3504f3,
-	0x80000000, 0x0, 0xbf3504f3, 0x3f3504f3, 0x80000000, 0x0, 0xbf3504f3, 0x3f3504f3, 0x80000000, 0x0, 0xbf3504f3, 0x3f3504f3, 0x80000000, 0x0, 0xbf3504f3, 0x3f3504f3,
-	0x3f800000, 0x3f800000, 0x3f6c835e, 0x3f6c835e, 0x3f800000, 0x3f800000, 0x3f6c835e, 0x3f6c835e, 0x3f800000, 0x3f800000, 0x3f6c835e, 0x3f6c835e, 0x3f800000, 0x3f800000, 0x3f6c835e, 0x3f6c835e,
-	0x80000000, 0x0, 0xbec3ef15, 0x3ec3ef15, 0x80000000, 0x0, 0xbec3ef15, 0x3ec3ef15, 0x80000000, 0x0, 0xbec3ef15, 0x3ec3ef15, 0x80000000, 0x0, 0xbec3ef15, 0x3ec3ef15,
-	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
-	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
-	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
-	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
-	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
-	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
-	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
-	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15, 0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15, 0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15, 0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15,
+	0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e, 0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e, 0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e, 0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e,
+	0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3, 0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3, 0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3, 0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3,
+	0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3, 0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3, 0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3, 0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3,
+	0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e, 0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e, 0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e, 0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e,
+	0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15, 0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15, 0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15, 0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15,
+	0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e, 0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e, 0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e, 0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e,
+	0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15, 0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15, 0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15, 0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15,
+	0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3, 0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3, 0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3, 0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3,
+	0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3, 0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3, 0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3, 0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3,
+	0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15, 0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15, 0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15, 0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15,
+	0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e, 0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e, 0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e, 0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e,
 	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
 	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
 	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
@@ -3265,6 +3235,20 @@ var constantsx16 = unsafe.Pointer(&fft.AlignedCopy([]uint32{
 	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
 	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
 	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e, 0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e, 0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e, 0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e,
+	0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15, 0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15, 0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15, 0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15,
+	0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3, 0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3, 0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3, 0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3,
+	0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3, 0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3, 0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3, 0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3,
+	0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15, 0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15, 0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15, 0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15,
+	0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e, 0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e, 0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e, 0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
 	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
 	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
 	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
@@ -4269,125 +4253,554 @@ func unalong8x8(dst, src, w unsafe.Pointer, back, n int) {
 	archsimd.ClearAVXUpperBits()
 }
 
-var coreBinsx8 = []int{0, 4, 1, 5, 2, 6, 3, 7, 16, 20, 17, 21, 18, 22, 19, 23, 8, 12, 9, 13, 10, 14, 11, 15, 24, 28, 25, 29, 26, 30, 27, 31}
+var coreBinsx8 = []int{0, 8, 16, 24, 1, 9, 17, 25, 64, 72, 80, 88, 65, 73, 81, 89, 32, 40, 48, 56, 33, 41, 49, 57, 96, 104, 112, 120, 97, 105, 113, 121, 2, 10, 18, 26, 3, 11, 19, 27, 66, 74, 82, 90, 67, 75, 83, 91, 34, 42, 50, 58, 35, 43, 51, 59, 98, 106, 114, 122, 99, 107, 115, 123, 4, 12, 20, 28, 5, 13, 21, 29, 68, 76, 84, 92, 69, 77, 85, 93, 36, 44, 52, 60, 37, 45, 53, 61, 100, 108, 116, 124, 101, 109, 117, 125, 6, 14, 22, 30, 7, 15, 23, 31, 70, 78, 86, 94, 71, 79, 87, 95, 38, 46, 54, 62, 39, 47, 55, 63, 102, 110, 118, 126, 103, 111, 119, 127}
 
 //go:norace
 //go:nocheckptr
 func corex8(p, h, gains, sums unsafe.Pointer, n int) {
 	constants := constantsx8
 	for ; n > 0; n-- {
-		v1, v2, v3, v4, v5 := (*(*vf8)(p)), (*(*vf8)(unsafe.Add(p, 64))), (*(*vf8)(unsafe.Add(p, 32))), (*(*vf8)(unsafe.Add(p, 96))), (*(*vf8)(unsafe.Add(p, 128)))
-		v6, v7, v8, v9 := (*(*vf8)(unsafe.Add(p, 192))), (*(*vf8)(unsafe.Add(p, 160))), (*(*vf8)(unsafe.Add(p, 224))), v1.Add(v5)
-		v10, v11, v12, v13, v14, v15, v16 := v2.Add(v6), v1.Sub(v5), v2.Sub(v6), v3.Add(v7), v4.Add(v8), v3.Sub(v7), v4.Sub(v8)
-		v17, v18, v19, v20, v21, v22, v23, v24 := v9.Add(v13), v10.Add(v14), v9.Sub(v13), v10.Sub(v14), v11.Add(v16), v11.Sub(v16), v12.Sub(v15), v12.Add(v15)
-		v25, v26 := (*(*vf8)(unsafe.Add(constants, 320))), (*(*vf8)(unsafe.Add(constants, 352)))
-		v27, v28 := v23.Mul(v26), v26.Mul(v21)
-		v29, v30, v31, v32 := v21.MulAddEvenSubOdd(v25, v27), v23.MulAddOddSubEven(v25, v28), (*(*vf8)(unsafe.Add(constants, 384))), (*(*vf8)(unsafe.Add(constants, 416)))
-		v33, v34 := v20.Mul(v32), v32.Mul(v19)
-		v35, v36, v37, v38 := v19.MulAddEvenSubOdd(v31, v33), v20.MulAddOddSubEven(v31, v34), (*(*vf8)(unsafe.Add(constants, 448))), (*(*vf8)(unsafe.Add(constants, 480)))
-		v39, v40 := v24.Mul(v38), v38.Mul(v22)
-		v41, v42, v43 := v22.MulAddEvenSubOdd(v37, v39), v24.MulAddOddSubEven(v37, v40), v17.ConcatPermute128Scalars(0, 2, v35)
-		v44, v45, v46 := v17.ConcatPermute128Scalars(1, 3, v35), v18.ConcatPermute128Scalars(0, 2, v36), v18.ConcatPermute128Scalars(1, 3, v36)
-		v47, v48, v49 := v29.ConcatPermute128Scalars(0, 2, v41), v29.ConcatPermute128Scalars(1, 3, v41), v30.ConcatPermute128Scalars(0, 2, v42)
-		v50, v51 := v30.ConcatPermute128Scalars(1, 3, v42), v43.ToBits().InterleaveLoGrouped(v47.ToBits()).BitsToFloat32()
-		v52, v53 := v43.ToBits().InterleaveHiGrouped(v47.ToBits()).BitsToFloat32(), v45.ToBits().InterleaveLoGrouped(v49.ToBits()).BitsToFloat32()
-		v54, v55 := v45.ToBits().InterleaveHiGrouped(v49.ToBits()).BitsToFloat32(), v44.ToBits().InterleaveLoGrouped(v48.ToBits()).BitsToFloat32()
-		v56, v57 := v44.ToBits().InterleaveHiGrouped(v48.ToBits()).BitsToFloat32(), v46.ToBits().InterleaveLoGrouped(v50.ToBits()).BitsToFloat32()
-		v58, v59, v60, v61, v62 := v46.ToBits().InterleaveHiGrouped(v50.ToBits()).BitsToFloat32(), v51.Add(v55), v53.Add(v57), v51.Sub(v55), v53.Sub(v57)
-		v63, v64, v65, v66 := v52.Add(v56), v54.Add(v58), v52.Sub(v56), v54.Sub(v58)
-		v67, v68, v69, v70, v71, v72, v73, v74 := v59.Add(v63), v60.Add(v64), v59.Sub(v63), v60.Sub(v64), v61.Add(v66), v61.Sub(v66), v62.Sub(v65), v62.Add(v65)
-		v75, v76 := (*(*vf8)(unsafe.Add(constants, 512))), (*(*vf8)(unsafe.Add(constants, 544)))
-		v77, v78 := v73.Mul(v76), v76.Mul(v71)
-		v79, v80, v81, v82 := v71.MulAddEvenSubOdd(v75, v77), v73.MulAddOddSubEven(v75, v78), (*(*vf8)(unsafe.Add(constants, 576))), (*(*vf8)(unsafe.Add(constants, 608)))
-		v83, v84 := v70.Mul(v82), v82.Mul(v69)
-		v85, v86, v87, v88 := v69.MulAddEvenSubOdd(v81, v83), v70.MulAddOddSubEven(v81, v84), (*(*vf8)(unsafe.Add(constants, 640))), (*(*vf8)(unsafe.Add(constants, 672)))
-		v89, v90 := v74.Mul(v88), v88.Mul(v72)
-		v91, v92, v93 := v72.MulAddEvenSubOdd(v87, v89), v74.MulAddOddSubEven(v87, v90), v67.ToBits().InterleaveLoGrouped(v79.ToBits()).BitsToFloat32()
-		v94, v95 := v67.ToBits().InterleaveHiGrouped(v79.ToBits()).BitsToFloat32(), v68.ToBits().InterleaveLoGrouped(v80.ToBits()).BitsToFloat32()
-		v96, v97 := v68.ToBits().InterleaveHiGrouped(v80.ToBits()).BitsToFloat32(), v93.Add(v94)
-		v98, v99, v100, v101 := v95.Add(v96), v93.Sub(v94), v95.Sub(v96), v85.ToBits().InterleaveLoGrouped(v91.ToBits()).BitsToFloat32()
-		v102, v103 := v85.ToBits().InterleaveHiGrouped(v91.ToBits()).BitsToFloat32(), v86.ToBits().InterleaveLoGrouped(v92.ToBits()).BitsToFloat32()
-		v104, v105 := v86.ToBits().InterleaveHiGrouped(v92.ToBits()).BitsToFloat32(), v101.Add(v102)
-		v106, v107, v108, v109, v110 := v103.Add(v104), v101.Sub(v102), v103.Sub(v104), v97.Add(v99), v98.Add(v100)
-		v111, v112 := v109.Add(v105), v110.Add(v106)
-		v113, v114, v115, v116 := v111.Add(v107), v112.Add(v108), (*(*vf8)(sums)), (*(*vf8)(unsafe.Add(sums, 64)))
-		v117, v118 := v113.Add(v115), v114.Add(v116)
-		(*(*vf8)(sums)), (*(*vf8)(unsafe.Add(sums, 64))) = v117, v118
-		v119 := v98.Mul(v98)
-		v120, v121, v122 := v97.MulAdd(v97, v119), (*(*vf8)(h)), (*(*vf8)(unsafe.Add(h, 64)))
-		v123, v124 := v98.Mul(v122), v122.Mul(v97)
-		v125, v126, v127 := v97.MulAddEvenSubOdd(v121, v123), v98.MulAddOddSubEven(v121, v124), (*(*vf8)(gains))
-		v128 := v127.Mul(v120)
-		v129, v130 := v128.Mul(v127), v100.Mul(v100)
-		v131, v132, v133 := v99.MulAdd(v99, v130), (*(*vf8)(unsafe.Add(h, 32))), (*(*vf8)(unsafe.Add(h, 96)))
-		v134, v135 := v100.Mul(v133), v133.Mul(v99)
-		v136, v137, v138 := v99.MulAddEvenSubOdd(v132, v134), v100.MulAddOddSubEven(v132, v135), (*(*vf8)(unsafe.Add(gains, 32)))
-		v139 := v138.Mul(v131)
-		v140, v141 := v139.Mul(v138), v120.Add(v131)
-		v142, v143 := v129.Add(v140), v106.Mul(v106)
-		v144, v145, v146 := v105.MulAdd(v105, v143), (*(*vf8)(unsafe.Add(h, 128))), (*(*vf8)(unsafe.Add(h, 192)))
-		v147, v148 := v106.Mul(v146), v146.Mul(v105)
-		v149, v150, v151 := v105.MulAddEvenSubOdd(v145, v147), v106.MulAddOddSubEven(v145, v148), (*(*vf8)(unsafe.Add(gains, 64)))
-		v152 := v151.Mul(v144)
-		v153, v154 := v152.Mul(v151), v141.Add(v144)
-		v155, v156 := v142.Add(v153), v108.Mul(v108)
-		v157, v158, v159 := v107.MulAdd(v107, v156), (*(*vf8)(unsafe.Add(h, 160))), (*(*vf8)(unsafe.Add(h, 224)))
-		v160, v161 := v108.Mul(v159), v159.Mul(v107)
-		v162, v163, v164 := v107.MulAddEvenSubOdd(v158, v160), v108.MulAddOddSubEven(v158, v161), (*(*vf8)(unsafe.Add(gains, 96)))
-		v165 := v164.Mul(v157)
-		v166, v167 := v165.Mul(v164), v154.Add(v157)
-		v168, v169, v170 := v155.Add(v166), (*(*vf8)(unsafe.Add(sums, 256))), (*(*vf8)(unsafe.Add(sums, 320)))
-		v171, v172 := v167.Add(v169), v168.Add(v170)
-		(*(*vf8)(unsafe.Add(sums, 256))), (*(*vf8)(unsafe.Add(sums, 320))) = v171, v172
-		v173, v174 := v125.Add(v136), v126.Add(v137)
-		v175, v176 := v173.Add(v149), v174.Add(v150)
-		v177, v178, v179, v180 := v175.Add(v162), v176.Add(v163), (*(*vf8)(unsafe.Add(sums, 128))), (*(*vf8)(unsafe.Add(sums, 192)))
-		v181, v182 := v177.Add(v179), v178.Add(v180)
-		(*(*vf8)(unsafe.Add(sums, 128))), (*(*vf8)(unsafe.Add(sums, 192))) = v181, v182
-		v183, v184, v185, v186 := v150.Add(v163), v149.Add(v162), v150.Sub(v163), v149.Sub(v162)
-		v187, v188 := v184.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v186), v184.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v186)
-		v189, v190, v191, v192 := v183.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v185), v183.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v185), v126.Add(v137), v125.Add(v136)
-		v193, v194 := v126.Sub(v137), v125.Sub(v136)
-		v195, v196 := v192.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v194), v192.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v194)
-		v197, v198, v199 := v191.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v193), v191.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v193), (*(*vf8)(unsafe.Add(constants, 704)))
-		v200 := (*(*vf8)(unsafe.Add(constants, 736)))
-		v201, v202 := v188.Mul(v200), v200.Mul(v190)
-		v203, v204, v205 := v190.MulAddEvenSubOdd(v199, v201), v188.MulAddOddSubEven(v199, v202), (*(*vf8)(unsafe.Add(constants, 768)))
-		v206 := (*(*vf8)(unsafe.Add(constants, 800)))
-		v207, v208 := v187.Mul(v206), v206.Mul(v189)
-		v209, v210, v211 := v189.MulAddEvenSubOdd(v205, v207), v187.MulAddOddSubEven(v205, v208), (*(*vf8)(unsafe.Add(constants, 832)))
-		v212 := (*(*vf8)(unsafe.Add(constants, 864)))
-		v213, v214 := v196.Mul(v212), v212.Mul(v198)
-		v215, v216, v217, v218, v219 := v198.MulAddEvenSubOdd(v211, v213), v196.MulAddOddSubEven(v211, v214), v197.Add(v209), v195.Add(v210), v197.Sub(v209)
-		v220, v221, v222, v223, v224 := v195.Sub(v210), v215.Add(v203), v216.Add(v204), v215.Sub(v203), v216.Sub(v204)
-		v225, v226, v227, v228, v229, v230, v231 := v217.Add(v221), v218.Add(v222), v217.Sub(v221), v218.Sub(v222), v219.Add(v224), v219.Sub(v224), v220.Sub(v223)
-		v232 := v220.Add(v223)
-		v233, v234 := v228.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v232), v228.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v232)
-		v235, v236 := v227.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v230), v227.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v230)
-		v237, v238 := v226.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v231), v226.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v231)
-		v239, v240 := v225.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v229), v225.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v229)
-		v241, v242, v243 := v238.ConcatPermute128Scalars(0, 2, v234), v238.ConcatPermute128Scalars(1, 3, v234), v240.ConcatPermute128Scalars(0, 2, v236)
-		v244, v245, v246 := v240.ConcatPermute128Scalars(1, 3, v236), v237.ConcatPermute128Scalars(0, 2, v233), v237.ConcatPermute128Scalars(1, 3, v233)
-		v247, v248, v249 := v239.ConcatPermute128Scalars(0, 2, v235), v239.ConcatPermute128Scalars(1, 3, v235), (*(*vf8)(unsafe.Add(constants, 896)))
-		v250 := (*(*vf8)(unsafe.Add(constants, 928)))
-		v251, v252 := v242.Mul(v250), v250.Mul(v244)
-		v253, v254, v255 := v244.MulAddEvenSubOdd(v249, v251), v242.MulAddOddSubEven(v249, v252), (*(*vf8)(unsafe.Add(constants, 960)))
-		v256 := (*(*vf8)(unsafe.Add(constants, 992)))
-		v257, v258 := v246.Mul(v256), v256.Mul(v248)
-		v259, v260, v261 := v248.MulAddEvenSubOdd(v255, v257), v246.MulAddOddSubEven(v255, v258), (*(*vf8)(unsafe.Add(constants, 1024)))
-		v262 := (*(*vf8)(unsafe.Add(constants, 1056)))
-		v263, v264 := v241.Mul(v262), v262.Mul(v243)
-		v265, v266, v267, v268, v269 := v243.MulAddEvenSubOdd(v261, v263), v241.MulAddOddSubEven(v261, v264), v247.Add(v259), v245.Add(v260), v247.Sub(v259)
-		v270, v271, v272, v273, v274 := v245.Sub(v260), v265.Add(v253), v266.Add(v254), v265.Sub(v253), v266.Sub(v254)
-		v275, v276, v277, v278, v279, v280, v281 := v267.Add(v271), v268.Add(v272), v267.Sub(v271), v268.Sub(v272), v269.Add(v274), v269.Sub(v274), v270.Sub(v273)
-		v282 := v270.Add(v273)
-		(*(*vf8)(unsafe.Add(p, 160))), (*(*vf8)(unsafe.Add(p, 224))) = v282, v280
-		(*(*vf8)(unsafe.Add(p, 128))), (*(*vf8)(unsafe.Add(p, 192))) = v278, v277
-		(*(*vf8)(unsafe.Add(p, 32))), (*(*vf8)(unsafe.Add(p, 96))) = v281, v279
-		(*(*vf8)(p)), (*(*vf8)(unsafe.Add(p, 64))) = v276, v275
-		p = unsafe.Add(p, 256)
-		h = unsafe.Add(h, 256)
-		gains = unsafe.Add(gains, 128)
+		v1, v2, v3, v4, v5 := (*(*vf8)(p)), (*(*vf8)(unsafe.Add(p, 64))), (*(*vf8)(unsafe.Add(p, 128))), (*(*vf8)(unsafe.Add(p, 192))), (*(*vf8)(unsafe.Add(p, 256)))
+		v6, v7, v8, v9 := (*(*vf8)(unsafe.Add(p, 320))), (*(*vf8)(unsafe.Add(p, 384))), (*(*vf8)(unsafe.Add(p, 448))), (*(*vf8)(unsafe.Add(p, 512)))
+		v10, v11, v12, v13 := (*(*vf8)(unsafe.Add(p, 576))), (*(*vf8)(unsafe.Add(p, 640))), (*(*vf8)(unsafe.Add(p, 704))), (*(*vf8)(unsafe.Add(p, 768)))
+		v14, v15, v16, v17, v18, v19 := (*(*vf8)(unsafe.Add(p, 832))), (*(*vf8)(unsafe.Add(p, 896))), (*(*vf8)(unsafe.Add(p, 960))), v1.Add(v9), v2.Add(v10), v1.Sub(v9)
+		v20, v21, v22, v23, v24 := v2.Sub(v10), v5.Add(v13), v6.Add(v14), v5.Sub(v13), v6.Sub(v14)
+		v25, v26, v27, v28, v29, v30, v31, v32 := v17.Add(v21), v18.Add(v22), v17.Sub(v21), v18.Sub(v22), v19.Add(v24), v19.Sub(v24), v20.Sub(v23), v20.Add(v23)
+		v33, v34, v35, v36, v37, v38, v39, v40 := v3.Add(v11), v4.Add(v12), v3.Sub(v11), v4.Sub(v12), v7.Add(v15), v8.Add(v16), v7.Sub(v15), v8.Sub(v16)
+		v41, v42, v43, v44, v45, v46, v47, v48 := v33.Add(v37), v34.Add(v38), v33.Sub(v37), v34.Sub(v38), v35.Add(v40), v35.Sub(v40), v36.Sub(v39), v36.Add(v39)
+		v49, v50, v51, v52, v53, v54, v55 := v25.Add(v41), v26.Add(v42), v25.Sub(v41), v26.Sub(v42), v45.Add(v47), v47.Sub(v45), *(*vf8)(unsafe.Add(constants, 256))
+		v56, v57, v58 := v53.MulAdd(v55, v29), v54.MulAdd(v55, v31), *(*vf8)(unsafe.Add(constants, 288))
+		v59, v60, v61, v62, v63, v64, v65 := v53.MulAdd(v58, v29), v54.MulAdd(v58, v31), v27.Add(v44), v27.Sub(v44), v28.Sub(v43), v28.Add(v43), v46.Sub(v48)
+		v66, v67 := v48.Add(v46), v65.MulAdd(v58, v30)
+		v68, v69, v70, v71 := v58.MulAdd(v66, v32), v65.MulAdd(v55, v30), v66.MulAdd(v55, v32), (*(*vf8)(unsafe.Add(constants, 320)))
+		v72 := (*(*vf8)(unsafe.Add(constants, 352)))
+		v73, v74 := v57.Mul(v72), v72.Mul(v56)
+		v75, v76, v77, v78 := v56.MulAddEvenSubOdd(v71, v73), v57.MulAddOddSubEven(v71, v74), (*(*vf8)(unsafe.Add(constants, 384))), (*(*vf8)(unsafe.Add(constants, 416)))
+		v79, v80 := v63.Mul(v78), v78.Mul(v61)
+		v81, v82, v83, v84 := v61.MulAddEvenSubOdd(v77, v79), v63.MulAddOddSubEven(v77, v80), (*(*vf8)(unsafe.Add(constants, 448))), (*(*vf8)(unsafe.Add(constants, 480)))
+		v85, v86 := v68.Mul(v84), v84.Mul(v67)
+		v87, v88, v89, v90 := v67.MulAddEvenSubOdd(v83, v85), v68.MulAddOddSubEven(v83, v86), (*(*vf8)(unsafe.Add(constants, 512))), (*(*vf8)(unsafe.Add(constants, 544)))
+		v91, v92 := v52.Mul(v90), v90.Mul(v51)
+		v93, v94, v95, v96 := v51.MulAddEvenSubOdd(v89, v91), v52.MulAddOddSubEven(v89, v92), (*(*vf8)(unsafe.Add(constants, 576))), (*(*vf8)(unsafe.Add(constants, 608)))
+		v97, v98 := v60.Mul(v96), v96.Mul(v59)
+		v99, v100, v101 := v59.MulAddEvenSubOdd(v95, v97), v60.MulAddOddSubEven(v95, v98), (*(*vf8)(unsafe.Add(constants, 640)))
+		v102 := (*(*vf8)(unsafe.Add(constants, 672)))
+		v103, v104 := v64.Mul(v102), v102.Mul(v62)
+		v105, v106, v107 := v62.MulAddEvenSubOdd(v101, v103), v64.MulAddOddSubEven(v101, v104), (*(*vf8)(unsafe.Add(constants, 704)))
+		v108 := (*(*vf8)(unsafe.Add(constants, 736)))
+		v109, v110 := v70.Mul(v108), v108.Mul(v69)
+		v111, v112 := v69.MulAddEvenSubOdd(v107, v109), v70.MulAddOddSubEven(v107, v110)
+		(*(*vf8)(p)), (*(*vf8)(unsafe.Add(p, 64))) = v49, v50
+		(*(*vf8)(unsafe.Add(p, 128))), (*(*vf8)(unsafe.Add(p, 192))) = v75, v76
+		(*(*vf8)(unsafe.Add(p, 256))), (*(*vf8)(unsafe.Add(p, 320))) = v81, v82
+		(*(*vf8)(unsafe.Add(p, 384))), (*(*vf8)(unsafe.Add(p, 448))) = v87, v88
+		(*(*vf8)(unsafe.Add(p, 512))), (*(*vf8)(unsafe.Add(p, 576))) = v93, v94
+		(*(*vf8)(unsafe.Add(p, 640))), (*(*vf8)(unsafe.Add(p, 704))) = v99, v100
+		(*(*vf8)(unsafe.Add(p, 768))), (*(*vf8)(unsafe.Add(p, 832))) = v105, v106
+		(*(*vf8)(unsafe.Add(p, 896))), (*(*vf8)(unsafe.Add(p, 960))) = v111, v112
+		v113, v114, v115, v116 := (*(*vf8)(unsafe.Add(p, 32))), (*(*vf8)(unsafe.Add(p, 96))), (*(*vf8)(unsafe.Add(p, 160))), (*(*vf8)(unsafe.Add(p, 224)))
+		v117, v118, v119, v120 := (*(*vf8)(unsafe.Add(p, 288))), (*(*vf8)(unsafe.Add(p, 352))), (*(*vf8)(unsafe.Add(p, 416))), (*(*vf8)(unsafe.Add(p, 480)))
+		v121, v122, v123, v124 := (*(*vf8)(unsafe.Add(p, 544))), (*(*vf8)(unsafe.Add(p, 608))), (*(*vf8)(unsafe.Add(p, 672))), (*(*vf8)(unsafe.Add(p, 736)))
+		v125, v126, v127, v128 := (*(*vf8)(unsafe.Add(p, 800))), (*(*vf8)(unsafe.Add(p, 864))), (*(*vf8)(unsafe.Add(p, 928))), (*(*vf8)(unsafe.Add(p, 992)))
+		v129, v130, v131, v132, v133, v134, v135 := v113.Add(v121), v114.Add(v122), v113.Sub(v121), v114.Sub(v122), v117.Add(v125), v118.Add(v126), v117.Sub(v125)
+		v136, v137, v138, v139, v140 := v118.Sub(v126), v129.Add(v133), v130.Add(v134), v129.Sub(v133), v130.Sub(v134)
+		v141, v142, v143, v144, v145, v146, v147 := v131.Add(v136), v131.Sub(v136), v132.Sub(v135), v132.Add(v135), v115.Add(v123), v116.Add(v124), v115.Sub(v123)
+		v148, v149, v150, v151, v152 := v116.Sub(v124), v119.Add(v127), v120.Add(v128), v119.Sub(v127), v120.Sub(v128)
+		v153, v154, v155, v156, v157, v158, v159 := v145.Add(v149), v146.Add(v150), v145.Sub(v149), v146.Sub(v150), v147.Add(v152), v147.Sub(v152), v148.Sub(v151)
+		v160, v161, v162, v163, v164, v165, v166 := v148.Add(v151), v137.Add(v153), v138.Add(v154), v137.Sub(v153), v138.Sub(v154), v157.Add(v159), v159.Sub(v157)
+		v167 := *(*vf8)(unsafe.Add(constants, 256))
+		v168, v169, v170 := v165.MulAdd(v167, v141), v166.MulAdd(v167, v143), *(*vf8)(unsafe.Add(constants, 288))
+		v171, v172, v173, v174, v175, v176 := v165.MulAdd(v170, v141), v166.MulAdd(v170, v143), v139.Add(v156), v139.Sub(v156), v140.Sub(v155), v140.Add(v155)
+		v177, v178 := v158.Sub(v160), v160.Add(v158)
+		v179, v180, v181, v182 := v177.MulAdd(v170, v142), v170.MulAdd(v178, v144), v177.MulAdd(v167, v142), v178.MulAdd(v167, v144)
+		v183, v184 := (*(*vf8)(unsafe.Add(constants, 768))), (*(*vf8)(unsafe.Add(constants, 800)))
+		v185, v186 := v169.Mul(v184), v184.Mul(v168)
+		v187, v188, v189 := v168.MulAddEvenSubOdd(v183, v185), v169.MulAddOddSubEven(v183, v186), (*(*vf8)(unsafe.Add(constants, 832)))
+		v190 := (*(*vf8)(unsafe.Add(constants, 864)))
+		v191, v192 := v175.Mul(v190), v190.Mul(v173)
+		v193, v194, v195 := v173.MulAddEvenSubOdd(v189, v191), v175.MulAddOddSubEven(v189, v192), (*(*vf8)(unsafe.Add(constants, 896)))
+		v196 := (*(*vf8)(unsafe.Add(constants, 928)))
+		v197, v198 := v180.Mul(v196), v196.Mul(v179)
+		v199, v200, v201 := v179.MulAddEvenSubOdd(v195, v197), v180.MulAddOddSubEven(v195, v198), (*(*vf8)(unsafe.Add(constants, 960)))
+		v202 := (*(*vf8)(unsafe.Add(constants, 992)))
+		v203, v204 := v164.Mul(v202), v202.Mul(v163)
+		v205, v206, v207 := v163.MulAddEvenSubOdd(v201, v203), v164.MulAddOddSubEven(v201, v204), (*(*vf8)(unsafe.Add(constants, 1024)))
+		v208 := (*(*vf8)(unsafe.Add(constants, 1056)))
+		v209, v210 := v172.Mul(v208), v208.Mul(v171)
+		v211, v212, v213 := v171.MulAddEvenSubOdd(v207, v209), v172.MulAddOddSubEven(v207, v210), (*(*vf8)(unsafe.Add(constants, 1088)))
+		v214 := (*(*vf8)(unsafe.Add(constants, 1120)))
+		v215, v216 := v176.Mul(v214), v214.Mul(v174)
+		v217, v218, v219 := v174.MulAddEvenSubOdd(v213, v215), v176.MulAddOddSubEven(v213, v216), (*(*vf8)(unsafe.Add(constants, 1152)))
+		v220 := (*(*vf8)(unsafe.Add(constants, 1184)))
+		v221, v222 := v182.Mul(v220), v220.Mul(v181)
+		v223, v224 := v181.MulAddEvenSubOdd(v219, v221), v182.MulAddOddSubEven(v219, v222)
+		(*(*vf8)(unsafe.Add(p, 32))), (*(*vf8)(unsafe.Add(p, 96))) = v161, v162
+		(*(*vf8)(unsafe.Add(p, 160))), (*(*vf8)(unsafe.Add(p, 224))) = v187, v188
+		(*(*vf8)(unsafe.Add(p, 288))), (*(*vf8)(unsafe.Add(p, 352))) = v193, v194
+		(*(*vf8)(unsafe.Add(p, 416))), (*(*vf8)(unsafe.Add(p, 480))) = v199, v200
+		(*(*vf8)(unsafe.Add(p, 544))), (*(*vf8)(unsafe.Add(p, 608))) = v205, v206
+		(*(*vf8)(unsafe.Add(p, 672))), (*(*vf8)(unsafe.Add(p, 736))) = v211, v212
+		(*(*vf8)(unsafe.Add(p, 800))), (*(*vf8)(unsafe.Add(p, 864))) = v217, v218
+		(*(*vf8)(unsafe.Add(p, 928))), (*(*vf8)(unsafe.Add(p, 992))) = v223, v224
+		v225, v226, v227, v228, v229 := (*(*vf8)(p)), (*(*vf8)(unsafe.Add(p, 64))), (*(*vf8)(unsafe.Add(p, 32))), (*(*vf8)(unsafe.Add(p, 96))), (*(*vf8)(unsafe.Add(p, 128)))
+		v230, v231, v232, v233 := (*(*vf8)(unsafe.Add(p, 192))), (*(*vf8)(unsafe.Add(p, 160))), (*(*vf8)(unsafe.Add(p, 224))), v225.ConcatPermute128Scalars(0, 2, v229)
+		v234, v235, v236 := v225.ConcatPermute128Scalars(1, 3, v229), v226.ConcatPermute128Scalars(0, 2, v230), v226.ConcatPermute128Scalars(1, 3, v230)
+		v237, v238, v239 := v227.ConcatPermute128Scalars(0, 2, v231), v227.ConcatPermute128Scalars(1, 3, v231), v228.ConcatPermute128Scalars(0, 2, v232)
+		v240, v241, v242, v243, v244, v245 := v228.ConcatPermute128Scalars(1, 3, v232), v233.Add(v237), v235.Add(v239), v233.Sub(v237), v235.Sub(v239), v234.Add(v238)
+		v246, v247, v248, v249 := v236.Add(v240), v234.Sub(v238), v236.Sub(v240), v241.Add(v245)
+		v250, v251, v252, v253, v254, v255, v256 := v242.Add(v246), v241.Sub(v245), v242.Sub(v246), v243.Add(v248), v243.Sub(v248), v244.Sub(v247), v244.Add(v247)
+		v257, v258 := (*(*vf8)(unsafe.Add(constants, 1216))), (*(*vf8)(unsafe.Add(constants, 1248)))
+		v259, v260 := v255.Mul(v258), v258.Mul(v253)
+		v261, v262, v263 := v253.MulAddEvenSubOdd(v257, v259), v255.MulAddOddSubEven(v257, v260), (*(*vf8)(unsafe.Add(constants, 1280)))
+		v264 := (*(*vf8)(unsafe.Add(constants, 1312)))
+		v265, v266 := v252.Mul(v264), v264.Mul(v251)
+		v267, v268, v269 := v251.MulAddEvenSubOdd(v263, v265), v252.MulAddOddSubEven(v263, v266), (*(*vf8)(unsafe.Add(constants, 1344)))
+		v270 := (*(*vf8)(unsafe.Add(constants, 1376)))
+		v271, v272 := v256.Mul(v270), v270.Mul(v254)
+		v273, v274, v275 := v254.MulAddEvenSubOdd(v269, v271), v256.MulAddOddSubEven(v269, v272), v249.ToBits().InterleaveLoGrouped(v267.ToBits()).BitsToFloat32()
+		v276, v277 := v249.ToBits().InterleaveHiGrouped(v267.ToBits()).BitsToFloat32(), v250.ToBits().InterleaveLoGrouped(v268.ToBits()).BitsToFloat32()
+		v278, v279 := v250.ToBits().InterleaveHiGrouped(v268.ToBits()).BitsToFloat32(), v261.ToBits().InterleaveLoGrouped(v273.ToBits()).BitsToFloat32()
+		v280, v281 := v261.ToBits().InterleaveHiGrouped(v273.ToBits()).BitsToFloat32(), v262.ToBits().InterleaveLoGrouped(v274.ToBits()).BitsToFloat32()
+		v282, v283 := v262.ToBits().InterleaveHiGrouped(v274.ToBits()).BitsToFloat32(), v275.ToBits().InterleaveLoGrouped(v279.ToBits()).BitsToFloat32()
+		v284, v285 := v275.ToBits().InterleaveHiGrouped(v279.ToBits()).BitsToFloat32(), v277.ToBits().InterleaveLoGrouped(v281.ToBits()).BitsToFloat32()
+		v286, v287 := v277.ToBits().InterleaveHiGrouped(v281.ToBits()).BitsToFloat32(), v276.ToBits().InterleaveLoGrouped(v280.ToBits()).BitsToFloat32()
+		v288, v289 := v276.ToBits().InterleaveHiGrouped(v280.ToBits()).BitsToFloat32(), v278.ToBits().InterleaveLoGrouped(v282.ToBits()).BitsToFloat32()
+		v290, v291, v292, v293, v294 := v278.ToBits().InterleaveHiGrouped(v282.ToBits()).BitsToFloat32(), v283.Add(v287), v285.Add(v289), v283.Sub(v287), v285.Sub(v289)
+		v295, v296, v297, v298 := v284.Add(v288), v286.Add(v290), v284.Sub(v288), v286.Sub(v290)
+		v299, v300, v301, v302, v303, v304, v305 := v291.Add(v295), v292.Add(v296), v291.Sub(v295), v292.Sub(v296), v293.Add(v298), v293.Sub(v298), v294.Sub(v297)
+		v306, v307, v308 := v294.Add(v297), v299.Add(v301), v300.Add(v302)
+		v309, v310 := v307.Add(v303), v308.Add(v305)
+		v311, v312, v313, v314 := v309.Add(v304), v310.Add(v306), (*(*vf8)(sums)), (*(*vf8)(unsafe.Add(sums, 64)))
+		v315, v316 := v311.Add(v313), v312.Add(v314)
+		(*(*vf8)(sums)), (*(*vf8)(unsafe.Add(sums, 64))) = v315, v316
+		v317 := v300.Mul(v300)
+		v318, v319, v320 := v299.MulAdd(v299, v317), (*(*vf8)(h)), (*(*vf8)(unsafe.Add(h, 64)))
+		v321, v322 := v300.Mul(v320), v320.Mul(v299)
+		v323, v324, v325 := v299.MulAddEvenSubOdd(v319, v321), v300.MulAddOddSubEven(v319, v322), (*(*vf8)(gains))
+		v326 := v325.Mul(v318)
+		v327, v328 := v326.Mul(v325), v302.Mul(v302)
+		v329, v330, v331 := v301.MulAdd(v301, v328), (*(*vf8)(unsafe.Add(h, 32))), (*(*vf8)(unsafe.Add(h, 96)))
+		v332, v333 := v302.Mul(v331), v331.Mul(v301)
+		v334, v335, v336 := v301.MulAddEvenSubOdd(v330, v332), v302.MulAddOddSubEven(v330, v333), (*(*vf8)(unsafe.Add(gains, 32)))
+		v337 := v336.Mul(v329)
+		v338, v339 := v337.Mul(v336), v318.Add(v329)
+		v340, v341 := v327.Add(v338), v305.Mul(v305)
+		v342, v343, v344 := v303.MulAdd(v303, v341), (*(*vf8)(unsafe.Add(h, 128))), (*(*vf8)(unsafe.Add(h, 192)))
+		v345, v346 := v305.Mul(v344), v344.Mul(v303)
+		v347, v348, v349 := v303.MulAddEvenSubOdd(v343, v345), v305.MulAddOddSubEven(v343, v346), (*(*vf8)(unsafe.Add(gains, 64)))
+		v350 := v349.Mul(v342)
+		v351, v352 := v350.Mul(v349), v339.Add(v342)
+		v353, v354 := v340.Add(v351), v306.Mul(v306)
+		v355, v356, v357 := v304.MulAdd(v304, v354), (*(*vf8)(unsafe.Add(h, 160))), (*(*vf8)(unsafe.Add(h, 224)))
+		v358, v359 := v306.Mul(v357), v357.Mul(v304)
+		v360, v361, v362 := v304.MulAddEvenSubOdd(v356, v358), v306.MulAddOddSubEven(v356, v359), (*(*vf8)(unsafe.Add(gains, 96)))
+		v363 := v362.Mul(v355)
+		v364, v365 := v363.Mul(v362), v352.Add(v355)
+		v366, v367, v368 := v353.Add(v364), (*(*vf8)(unsafe.Add(sums, 256))), (*(*vf8)(unsafe.Add(sums, 320)))
+		v369, v370 := v365.Add(v367), v366.Add(v368)
+		(*(*vf8)(unsafe.Add(sums, 256))), (*(*vf8)(unsafe.Add(sums, 320))) = v369, v370
+		v371, v372 := v323.Add(v334), v324.Add(v335)
+		v373, v374 := v371.Add(v347), v372.Add(v348)
+		v375, v376, v377, v378 := v373.Add(v360), v374.Add(v361), (*(*vf8)(unsafe.Add(sums, 128))), (*(*vf8)(unsafe.Add(sums, 192)))
+		v379, v380 := v375.Add(v377), v376.Add(v378)
+		(*(*vf8)(unsafe.Add(sums, 128))), (*(*vf8)(unsafe.Add(sums, 192))) = v379, v380
+		v381, v382, v383, v384, v385, v386, v387 := v324.Add(v335), v323.Add(v334), v324.Sub(v335), v323.Sub(v334), v348.Add(v361), v347.Add(v360), v348.Sub(v361)
+		v388, v389, v390, v391, v392 := v347.Sub(v360), v381.Add(v385), v382.Add(v386), v381.Sub(v385), v382.Sub(v386)
+		v393, v394, v395, v396 := v383.Add(v388), v383.Sub(v388), v384.Sub(v387), v384.Add(v387)
+		v397, v398 := v392.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v396), v392.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v396)
+		v399, v400 := v391.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v394), v391.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v394)
+		v401, v402 := v390.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v395), v390.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v395)
+		v403, v404 := v389.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v393), v389.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v393)
+		v405, v406 := v402.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v398), v402.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v398)
+		v407, v408 := v404.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v400), v404.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v400)
+		v409, v410 := v401.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v397), v401.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v397)
+		v411, v412 := v403.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v399), v403.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v399)
+		v413, v414 := (*(*vf8)(unsafe.Add(constants, 1408))), (*(*vf8)(unsafe.Add(constants, 1440)))
+		v415, v416 := v406.Mul(v414), v414.Mul(v408)
+		v417, v418, v419 := v408.MulAddEvenSubOdd(v413, v415), v406.MulAddOddSubEven(v413, v416), (*(*vf8)(unsafe.Add(constants, 1472)))
+		v420 := (*(*vf8)(unsafe.Add(constants, 1504)))
+		v421, v422 := v410.Mul(v420), v420.Mul(v412)
+		v423, v424, v425 := v412.MulAddEvenSubOdd(v419, v421), v410.MulAddOddSubEven(v419, v422), (*(*vf8)(unsafe.Add(constants, 1536)))
+		v426 := (*(*vf8)(unsafe.Add(constants, 1568)))
+		v427, v428 := v405.Mul(v426), v426.Mul(v407)
+		v429, v430, v431, v432, v433 := v407.MulAddEvenSubOdd(v425, v427), v405.MulAddOddSubEven(v425, v428), v411.Add(v423), v409.Add(v424), v411.Sub(v423)
+		v434, v435, v436, v437, v438 := v409.Sub(v424), v429.Add(v417), v430.Add(v418), v429.Sub(v417), v430.Sub(v418)
+		v439, v440, v441, v442, v443, v444, v445 := v431.Add(v435), v432.Add(v436), v431.Sub(v435), v432.Sub(v436), v433.Add(v438), v433.Sub(v438), v434.Sub(v437)
+		v446 := v434.Add(v437)
+		v447, v448, v449 := v442.ConcatPermute128Scalars(0, 2, v446), v442.ConcatPermute128Scalars(1, 3, v446), v441.ConcatPermute128Scalars(0, 2, v444)
+		v450, v451, v452 := v441.ConcatPermute128Scalars(1, 3, v444), v440.ConcatPermute128Scalars(0, 2, v445), v440.ConcatPermute128Scalars(1, 3, v445)
+		v453, v454 := v439.ConcatPermute128Scalars(0, 2, v443), v439.ConcatPermute128Scalars(1, 3, v443)
+		(*(*vf8)(unsafe.Add(p, 160))), (*(*vf8)(unsafe.Add(p, 224))) = v448, v450
+		(*(*vf8)(unsafe.Add(p, 128))), (*(*vf8)(unsafe.Add(p, 192))) = v452, v454
+		(*(*vf8)(unsafe.Add(p, 32))), (*(*vf8)(unsafe.Add(p, 96))) = v447, v449
+		(*(*vf8)(p)), (*(*vf8)(unsafe.Add(p, 64))) = v451, v453
+		v455, v456, v457, v458 := (*(*vf8)(unsafe.Add(p, 256))), (*(*vf8)(unsafe.Add(p, 320))), (*(*vf8)(unsafe.Add(p, 288))), (*(*vf8)(unsafe.Add(p, 352)))
+		v459, v460, v461, v462 := (*(*vf8)(unsafe.Add(p, 384))), (*(*vf8)(unsafe.Add(p, 448))), (*(*vf8)(unsafe.Add(p, 416))), (*(*vf8)(unsafe.Add(p, 480)))
+		v463, v464, v465 := v455.ConcatPermute128Scalars(0, 2, v459), v455.ConcatPermute128Scalars(1, 3, v459), v456.ConcatPermute128Scalars(0, 2, v460)
+		v466, v467, v468 := v456.ConcatPermute128Scalars(1, 3, v460), v457.ConcatPermute128Scalars(0, 2, v461), v457.ConcatPermute128Scalars(1, 3, v461)
+		v469, v470, v471 := v458.ConcatPermute128Scalars(0, 2, v462), v458.ConcatPermute128Scalars(1, 3, v462), v463.Add(v467)
+		v472, v473, v474, v475, v476, v477, v478 := v465.Add(v469), v463.Sub(v467), v465.Sub(v469), v464.Add(v468), v466.Add(v470), v464.Sub(v468), v466.Sub(v470)
+		v479, v480, v481, v482, v483, v484, v485 := v471.Add(v475), v472.Add(v476), v471.Sub(v475), v472.Sub(v476), v473.Add(v478), v473.Sub(v478), v474.Sub(v477)
+		v486, v487, v488 := v474.Add(v477), (*(*vf8)(unsafe.Add(constants, 1600))), (*(*vf8)(unsafe.Add(constants, 1632)))
+		v489, v490 := v485.Mul(v488), v488.Mul(v483)
+		v491, v492, v493 := v483.MulAddEvenSubOdd(v487, v489), v485.MulAddOddSubEven(v487, v490), (*(*vf8)(unsafe.Add(constants, 1664)))
+		v494 := (*(*vf8)(unsafe.Add(constants, 1696)))
+		v495, v496 := v482.Mul(v494), v494.Mul(v481)
+		v497, v498, v499 := v481.MulAddEvenSubOdd(v493, v495), v482.MulAddOddSubEven(v493, v496), (*(*vf8)(unsafe.Add(constants, 1728)))
+		v500 := (*(*vf8)(unsafe.Add(constants, 1760)))
+		v501, v502 := v486.Mul(v500), v500.Mul(v484)
+		v503, v504, v505 := v484.MulAddEvenSubOdd(v499, v501), v486.MulAddOddSubEven(v499, v502), v479.ToBits().InterleaveLoGrouped(v497.ToBits()).BitsToFloat32()
+		v506, v507 := v479.ToBits().InterleaveHiGrouped(v497.ToBits()).BitsToFloat32(), v480.ToBits().InterleaveLoGrouped(v498.ToBits()).BitsToFloat32()
+		v508, v509 := v480.ToBits().InterleaveHiGrouped(v498.ToBits()).BitsToFloat32(), v491.ToBits().InterleaveLoGrouped(v503.ToBits()).BitsToFloat32()
+		v510, v511 := v491.ToBits().InterleaveHiGrouped(v503.ToBits()).BitsToFloat32(), v492.ToBits().InterleaveLoGrouped(v504.ToBits()).BitsToFloat32()
+		v512, v513 := v492.ToBits().InterleaveHiGrouped(v504.ToBits()).BitsToFloat32(), v505.ToBits().InterleaveLoGrouped(v509.ToBits()).BitsToFloat32()
+		v514, v515 := v505.ToBits().InterleaveHiGrouped(v509.ToBits()).BitsToFloat32(), v507.ToBits().InterleaveLoGrouped(v511.ToBits()).BitsToFloat32()
+		v516, v517 := v507.ToBits().InterleaveHiGrouped(v511.ToBits()).BitsToFloat32(), v506.ToBits().InterleaveLoGrouped(v510.ToBits()).BitsToFloat32()
+		v518, v519 := v506.ToBits().InterleaveHiGrouped(v510.ToBits()).BitsToFloat32(), v508.ToBits().InterleaveLoGrouped(v512.ToBits()).BitsToFloat32()
+		v520, v521, v522, v523, v524 := v508.ToBits().InterleaveHiGrouped(v512.ToBits()).BitsToFloat32(), v513.Add(v517), v515.Add(v519), v513.Sub(v517), v515.Sub(v519)
+		v525, v526, v527, v528 := v514.Add(v518), v516.Add(v520), v514.Sub(v518), v516.Sub(v520)
+		v529, v530, v531, v532, v533, v534, v535 := v521.Add(v525), v522.Add(v526), v521.Sub(v525), v522.Sub(v526), v523.Add(v528), v523.Sub(v528), v524.Sub(v527)
+		v536, v537, v538 := v524.Add(v527), v529.Add(v531), v530.Add(v532)
+		v539, v540 := v537.Add(v533), v538.Add(v535)
+		v541, v542, v543, v544 := v539.Add(v534), v540.Add(v536), (*(*vf8)(sums)), (*(*vf8)(unsafe.Add(sums, 64)))
+		v545, v546 := v541.Add(v543), v542.Add(v544)
+		(*(*vf8)(sums)), (*(*vf8)(unsafe.Add(sums, 64))) = v545, v546
+		v547 := v530.Mul(v530)
+		v548, v549, v550 := v529.MulAdd(v529, v547), (*(*vf8)(unsafe.Add(h, 256))), (*(*vf8)(unsafe.Add(h, 320)))
+		v551, v552 := v530.Mul(v550), v550.Mul(v529)
+		v553, v554, v555 := v529.MulAddEvenSubOdd(v549, v551), v530.MulAddOddSubEven(v549, v552), (*(*vf8)(unsafe.Add(gains, 128)))
+		v556 := v555.Mul(v548)
+		v557, v558 := v556.Mul(v555), v532.Mul(v532)
+		v559, v560, v561 := v531.MulAdd(v531, v558), (*(*vf8)(unsafe.Add(h, 288))), (*(*vf8)(unsafe.Add(h, 352)))
+		v562, v563 := v532.Mul(v561), v561.Mul(v531)
+		v564, v565, v566 := v531.MulAddEvenSubOdd(v560, v562), v532.MulAddOddSubEven(v560, v563), (*(*vf8)(unsafe.Add(gains, 160)))
+		v567 := v566.Mul(v559)
+		v568, v569 := v567.Mul(v566), v548.Add(v559)
+		v570, v571 := v557.Add(v568), v535.Mul(v535)
+		v572, v573, v574 := v533.MulAdd(v533, v571), (*(*vf8)(unsafe.Add(h, 384))), (*(*vf8)(unsafe.Add(h, 448)))
+		v575, v576 := v535.Mul(v574), v574.Mul(v533)
+		v577, v578, v579 := v533.MulAddEvenSubOdd(v573, v575), v535.MulAddOddSubEven(v573, v576), (*(*vf8)(unsafe.Add(gains, 192)))
+		v580 := v579.Mul(v572)
+		v581, v582 := v580.Mul(v579), v569.Add(v572)
+		v583, v584 := v570.Add(v581), v536.Mul(v536)
+		v585, v586, v587 := v534.MulAdd(v534, v584), (*(*vf8)(unsafe.Add(h, 416))), (*(*vf8)(unsafe.Add(h, 480)))
+		v588, v589 := v536.Mul(v587), v587.Mul(v534)
+		v590, v591, v592 := v534.MulAddEvenSubOdd(v586, v588), v536.MulAddOddSubEven(v586, v589), (*(*vf8)(unsafe.Add(gains, 224)))
+		v593 := v592.Mul(v585)
+		v594, v595 := v593.Mul(v592), v582.Add(v585)
+		v596, v597, v598 := v583.Add(v594), (*(*vf8)(unsafe.Add(sums, 256))), (*(*vf8)(unsafe.Add(sums, 320)))
+		v599, v600 := v595.Add(v597), v596.Add(v598)
+		(*(*vf8)(unsafe.Add(sums, 256))), (*(*vf8)(unsafe.Add(sums, 320))) = v599, v600
+		v601, v602 := v553.Add(v564), v554.Add(v565)
+		v603, v604 := v601.Add(v577), v602.Add(v578)
+		v605, v606, v607, v608 := v603.Add(v590), v604.Add(v591), (*(*vf8)(unsafe.Add(sums, 128))), (*(*vf8)(unsafe.Add(sums, 192)))
+		v609, v610 := v605.Add(v607), v606.Add(v608)
+		(*(*vf8)(unsafe.Add(sums, 128))), (*(*vf8)(unsafe.Add(sums, 192))) = v609, v610
+		v611, v612, v613, v614, v615, v616, v617 := v554.Add(v565), v553.Add(v564), v554.Sub(v565), v553.Sub(v564), v578.Add(v591), v577.Add(v590), v578.Sub(v591)
+		v618, v619, v620, v621, v622 := v577.Sub(v590), v611.Add(v615), v612.Add(v616), v611.Sub(v615), v612.Sub(v616)
+		v623, v624, v625, v626 := v613.Add(v618), v613.Sub(v618), v614.Sub(v617), v614.Add(v617)
+		v627, v628 := v622.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v626), v622.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v626)
+		v629, v630 := v621.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v624), v621.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v624)
+		v631, v632 := v620.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v625), v620.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v625)
+		v633, v634 := v619.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v623), v619.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v623)
+		v635, v636 := v632.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v628), v632.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v628)
+		v637, v638 := v634.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v630), v634.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v630)
+		v639, v640 := v631.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v627), v631.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v627)
+		v641, v642 := v633.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v629), v633.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v629)
+		v643, v644 := (*(*vf8)(unsafe.Add(constants, 1792))), (*(*vf8)(unsafe.Add(constants, 1824)))
+		v645, v646 := v636.Mul(v644), v644.Mul(v638)
+		v647, v648, v649 := v638.MulAddEvenSubOdd(v643, v645), v636.MulAddOddSubEven(v643, v646), (*(*vf8)(unsafe.Add(constants, 1856)))
+		v650 := (*(*vf8)(unsafe.Add(constants, 1888)))
+		v651, v652 := v640.Mul(v650), v650.Mul(v642)
+		v653, v654, v655 := v642.MulAddEvenSubOdd(v649, v651), v640.MulAddOddSubEven(v649, v652), (*(*vf8)(unsafe.Add(constants, 1920)))
+		v656 := (*(*vf8)(unsafe.Add(constants, 1952)))
+		v657, v658 := v635.Mul(v656), v656.Mul(v637)
+		v659, v660, v661, v662, v663 := v637.MulAddEvenSubOdd(v655, v657), v635.MulAddOddSubEven(v655, v658), v641.Add(v653), v639.Add(v654), v641.Sub(v653)
+		v664, v665, v666, v667, v668 := v639.Sub(v654), v659.Add(v647), v660.Add(v648), v659.Sub(v647), v660.Sub(v648)
+		v669, v670, v671, v672, v673, v674, v675 := v661.Add(v665), v662.Add(v666), v661.Sub(v665), v662.Sub(v666), v663.Add(v668), v663.Sub(v668), v664.Sub(v667)
+		v676 := v664.Add(v667)
+		v677, v678, v679 := v672.ConcatPermute128Scalars(0, 2, v676), v672.ConcatPermute128Scalars(1, 3, v676), v671.ConcatPermute128Scalars(0, 2, v674)
+		v680, v681, v682 := v671.ConcatPermute128Scalars(1, 3, v674), v670.ConcatPermute128Scalars(0, 2, v675), v670.ConcatPermute128Scalars(1, 3, v675)
+		v683, v684 := v669.ConcatPermute128Scalars(0, 2, v673), v669.ConcatPermute128Scalars(1, 3, v673)
+		(*(*vf8)(unsafe.Add(p, 416))), (*(*vf8)(unsafe.Add(p, 480))) = v678, v680
+		(*(*vf8)(unsafe.Add(p, 384))), (*(*vf8)(unsafe.Add(p, 448))) = v682, v684
+		(*(*vf8)(unsafe.Add(p, 288))), (*(*vf8)(unsafe.Add(p, 352))) = v677, v679
+		(*(*vf8)(unsafe.Add(p, 256))), (*(*vf8)(unsafe.Add(p, 320))) = v681, v683
+		v685, v686, v687, v688 := (*(*vf8)(unsafe.Add(p, 512))), (*(*vf8)(unsafe.Add(p, 576))), (*(*vf8)(unsafe.Add(p, 544))), (*(*vf8)(unsafe.Add(p, 608)))
+		v689, v690, v691, v692 := (*(*vf8)(unsafe.Add(p, 640))), (*(*vf8)(unsafe.Add(p, 704))), (*(*vf8)(unsafe.Add(p, 672))), (*(*vf8)(unsafe.Add(p, 736)))
+		v693, v694, v695 := v685.ConcatPermute128Scalars(0, 2, v689), v685.ConcatPermute128Scalars(1, 3, v689), v686.ConcatPermute128Scalars(0, 2, v690)
+		v696, v697, v698 := v686.ConcatPermute128Scalars(1, 3, v690), v687.ConcatPermute128Scalars(0, 2, v691), v687.ConcatPermute128Scalars(1, 3, v691)
+		v699, v700, v701 := v688.ConcatPermute128Scalars(0, 2, v692), v688.ConcatPermute128Scalars(1, 3, v692), v693.Add(v697)
+		v702, v703, v704, v705, v706, v707, v708 := v695.Add(v699), v693.Sub(v697), v695.Sub(v699), v694.Add(v698), v696.Add(v700), v694.Sub(v698), v696.Sub(v700)
+		v709, v710, v711, v712, v713, v714, v715 := v701.Add(v705), v702.Add(v706), v701.Sub(v705), v702.Sub(v706), v703.Add(v708), v703.Sub(v708), v704.Sub(v707)
+		v716, v717, v718 := v704.Add(v707), (*(*vf8)(unsafe.Add(constants, 1984))), (*(*vf8)(unsafe.Add(constants, 2016)))
+		v719, v720 := v715.Mul(v718), v718.Mul(v713)
+		v721, v722, v723 := v713.MulAddEvenSubOdd(v717, v719), v715.MulAddOddSubEven(v717, v720), (*(*vf8)(unsafe.Add(constants, 2048)))
+		v724 := (*(*vf8)(unsafe.Add(constants, 2080)))
+		v725, v726 := v712.Mul(v724), v724.Mul(v711)
+		v727, v728, v729 := v711.MulAddEvenSubOdd(v723, v725), v712.MulAddOddSubEven(v723, v726), (*(*vf8)(unsafe.Add(constants, 2112)))
+		v730 := (*(*vf8)(unsafe.Add(constants, 2144)))
+		v731, v732 := v716.Mul(v730), v730.Mul(v714)
+		v733, v734, v735 := v714.MulAddEvenSubOdd(v729, v731), v716.MulAddOddSubEven(v729, v732), v709.ToBits().InterleaveLoGrouped(v727.ToBits()).BitsToFloat32()
+		v736, v737 := v709.ToBits().InterleaveHiGrouped(v727.ToBits()).BitsToFloat32(), v710.ToBits().InterleaveLoGrouped(v728.ToBits()).BitsToFloat32()
+		v738, v739 := v710.ToBits().InterleaveHiGrouped(v728.ToBits()).BitsToFloat32(), v721.ToBits().InterleaveLoGrouped(v733.ToBits()).BitsToFloat32()
+		v740, v741 := v721.ToBits().InterleaveHiGrouped(v733.ToBits()).BitsToFloat32(), v722.ToBits().InterleaveLoGrouped(v734.ToBits()).BitsToFloat32()
+		v742, v743 := v722.ToBits().InterleaveHiGrouped(v734.ToBits()).BitsToFloat32(), v735.ToBits().InterleaveLoGrouped(v739.ToBits()).BitsToFloat32()
+		v744, v745 := v735.ToBits().InterleaveHiGrouped(v739.ToBits()).BitsToFloat32(), v737.ToBits().InterleaveLoGrouped(v741.ToBits()).BitsToFloat32()
+		v746, v747 := v737.ToBits().InterleaveHiGrouped(v741.ToBits()).BitsToFloat32(), v736.ToBits().InterleaveLoGrouped(v740.ToBits()).BitsToFloat32()
+		v748, v749 := v736.ToBits().InterleaveHiGrouped(v740.ToBits()).BitsToFloat32(), v738.ToBits().InterleaveLoGrouped(v742.ToBits()).BitsToFloat32()
+		v750, v751, v752, v753, v754 := v738.ToBits().InterleaveHiGrouped(v742.ToBits()).BitsToFloat32(), v743.Add(v747), v745.Add(v749), v743.Sub(v747), v745.Sub(v749)
+		v755, v756, v757, v758 := v744.Add(v748), v746.Add(v750), v744.Sub(v748), v746.Sub(v750)
+		v759, v760, v761, v762, v763, v764, v765 := v751.Add(v755), v752.Add(v756), v751.Sub(v755), v752.Sub(v756), v753.Add(v758), v753.Sub(v758), v754.Sub(v757)
+		v766, v767, v768 := v754.Add(v757), v759.Add(v761), v760.Add(v762)
+		v769, v770 := v767.Add(v763), v768.Add(v765)
+		v771, v772, v773, v774 := v769.Add(v764), v770.Add(v766), (*(*vf8)(sums)), (*(*vf8)(unsafe.Add(sums, 64)))
+		v775, v776 := v771.Add(v773), v772.Add(v774)
+		(*(*vf8)(sums)), (*(*vf8)(unsafe.Add(sums, 64))) = v775, v776
+		v777 := v760.Mul(v760)
+		v778, v779, v780 := v759.MulAdd(v759, v777), (*(*vf8)(unsafe.Add(h, 512))), (*(*vf8)(unsafe.Add(h, 576)))
+		v781, v782 := v760.Mul(v780), v780.Mul(v759)
+		v783, v784, v785 := v759.MulAddEvenSubOdd(v779, v781), v760.MulAddOddSubEven(v779, v782), (*(*vf8)(unsafe.Add(gains, 256)))
+		v786 := v785.Mul(v778)
+		v787, v788 := v786.Mul(v785), v762.Mul(v762)
+		v789, v790, v791 := v761.MulAdd(v761, v788), (*(*vf8)(unsafe.Add(h, 544))), (*(*vf8)(unsafe.Add(h, 608)))
+		v792, v793 := v762.Mul(v791), v791.Mul(v761)
+		v794, v795, v796 := v761.MulAddEvenSubOdd(v790, v792), v762.MulAddOddSubEven(v790, v793), (*(*vf8)(unsafe.Add(gains, 288)))
+		v797 := v796.Mul(v789)
+		v798, v799 := v797.Mul(v796), v778.Add(v789)
+		v800, v801 := v787.Add(v798), v765.Mul(v765)
+		v802, v803, v804 := v763.MulAdd(v763, v801), (*(*vf8)(unsafe.Add(h, 640))), (*(*vf8)(unsafe.Add(h, 704)))
+		v805, v806 := v765.Mul(v804), v804.Mul(v763)
+		v807, v808, v809 := v763.MulAddEvenSubOdd(v803, v805), v765.MulAddOddSubEven(v803, v806), (*(*vf8)(unsafe.Add(gains, 320)))
+		v810 := v809.Mul(v802)
+		v811, v812 := v810.Mul(v809), v799.Add(v802)
+		v813, v814 := v800.Add(v811), v766.Mul(v766)
+		v815, v816, v817 := v764.MulAdd(v764, v814), (*(*vf8)(unsafe.Add(h, 672))), (*(*vf8)(unsafe.Add(h, 736)))
+		v818, v819 := v766.Mul(v817), v817.Mul(v764)
+		v820, v821, v822 := v764.MulAddEvenSubOdd(v816, v818), v766.MulAddOddSubEven(v816, v819), (*(*vf8)(unsafe.Add(gains, 352)))
+		v823 := v822.Mul(v815)
+		v824, v825 := v823.Mul(v822), v812.Add(v815)
+		v826, v827, v828 := v813.Add(v824), (*(*vf8)(unsafe.Add(sums, 256))), (*(*vf8)(unsafe.Add(sums, 320)))
+		v829, v830 := v825.Add(v827), v826.Add(v828)
+		(*(*vf8)(unsafe.Add(sums, 256))), (*(*vf8)(unsafe.Add(sums, 320))) = v829, v830
+		v831, v832 := v783.Add(v794), v784.Add(v795)
+		v833, v834 := v831.Add(v807), v832.Add(v808)
+		v835, v836, v837, v838 := v833.Add(v820), v834.Add(v821), (*(*vf8)(unsafe.Add(sums, 128))), (*(*vf8)(unsafe.Add(sums, 192)))
+		v839, v840 := v835.Add(v837), v836.Add(v838)
+		(*(*vf8)(unsafe.Add(sums, 128))), (*(*vf8)(unsafe.Add(sums, 192))) = v839, v840
+		v841, v842, v843, v844, v845, v846, v847 := v784.Add(v795), v783.Add(v794), v784.Sub(v795), v783.Sub(v794), v808.Add(v821), v807.Add(v820), v808.Sub(v821)
+		v848, v849, v850, v851, v852 := v807.Sub(v820), v841.Add(v845), v842.Add(v846), v841.Sub(v845), v842.Sub(v846)
+		v853, v854, v855, v856 := v843.Add(v848), v843.Sub(v848), v844.Sub(v847), v844.Add(v847)
+		v857, v858 := v852.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v856), v852.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v856)
+		v859, v860 := v851.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v854), v851.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v854)
+		v861, v862 := v850.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v855), v850.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v855)
+		v863, v864 := v849.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v853), v849.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v853)
+		v865, v866 := v862.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v858), v862.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v858)
+		v867, v868 := v864.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v860), v864.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v860)
+		v869, v870 := v861.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v857), v861.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v857)
+		v871, v872 := v863.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v859), v863.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v859)
+		v873, v874 := (*(*vf8)(unsafe.Add(constants, 2176))), (*(*vf8)(unsafe.Add(constants, 2208)))
+		v875, v876 := v866.Mul(v874), v874.Mul(v868)
+		v877, v878, v879 := v868.MulAddEvenSubOdd(v873, v875), v866.MulAddOddSubEven(v873, v876), (*(*vf8)(unsafe.Add(constants, 2240)))
+		v880 := (*(*vf8)(unsafe.Add(constants, 2272)))
+		v881, v882 := v870.Mul(v880), v880.Mul(v872)
+		v883, v884, v885 := v872.MulAddEvenSubOdd(v879, v881), v870.MulAddOddSubEven(v879, v882), (*(*vf8)(unsafe.Add(constants, 2304)))
+		v886 := (*(*vf8)(unsafe.Add(constants, 2336)))
+		v887, v888 := v865.Mul(v886), v886.Mul(v867)
+		v889, v890, v891, v892, v893 := v867.MulAddEvenSubOdd(v885, v887), v865.MulAddOddSubEven(v885, v888), v871.Add(v883), v869.Add(v884), v871.Sub(v883)
+		v894, v895, v896, v897, v898 := v869.Sub(v884), v889.Add(v877), v890.Add(v878), v889.Sub(v877), v890.Sub(v878)
+		v899, v900, v901, v902, v903, v904, v905 := v891.Add(v895), v892.Add(v896), v891.Sub(v895), v892.Sub(v896), v893.Add(v898), v893.Sub(v898), v894.Sub(v897)
+		v906 := v894.Add(v897)
+		v907, v908, v909 := v902.ConcatPermute128Scalars(0, 2, v906), v902.ConcatPermute128Scalars(1, 3, v906), v901.ConcatPermute128Scalars(0, 2, v904)
+		v910, v911, v912 := v901.ConcatPermute128Scalars(1, 3, v904), v900.ConcatPermute128Scalars(0, 2, v905), v900.ConcatPermute128Scalars(1, 3, v905)
+		v913, v914 := v899.ConcatPermute128Scalars(0, 2, v903), v899.ConcatPermute128Scalars(1, 3, v903)
+		(*(*vf8)(unsafe.Add(p, 672))), (*(*vf8)(unsafe.Add(p, 736))) = v908, v910
+		(*(*vf8)(unsafe.Add(p, 640))), (*(*vf8)(unsafe.Add(p, 704))) = v912, v914
+		(*(*vf8)(unsafe.Add(p, 544))), (*(*vf8)(unsafe.Add(p, 608))) = v907, v909
+		(*(*vf8)(unsafe.Add(p, 512))), (*(*vf8)(unsafe.Add(p, 576))) = v911, v913
+		v915, v916, v917, v918 := (*(*vf8)(unsafe.Add(p, 768))), (*(*vf8)(unsafe.Add(p, 832))), (*(*vf8)(unsafe.Add(p, 800))), (*(*vf8)(unsafe.Add(p, 864)))
+		v919, v920, v921, v922 := (*(*vf8)(unsafe.Add(p, 896))), (*(*vf8)(unsafe.Add(p, 960))), (*(*vf8)(unsafe.Add(p, 928))), (*(*vf8)(unsafe.Add(p, 992)))
+		v923, v924, v925 := v915.ConcatPermute128Scalars(0, 2, v919), v915.ConcatPermute128Scalars(1, 3, v919), v916.ConcatPermute128Scalars(0, 2, v920)
+		v926, v927, v928 := v916.ConcatPermute128Scalars(1, 3, v920), v917.ConcatPermute128Scalars(0, 2, v921), v917.ConcatPermute128Scalars(1, 3, v921)
+		v929, v930, v931 := v918.ConcatPermute128Scalars(0, 2, v922), v918.ConcatPermute128Scalars(1, 3, v922), v923.Add(v927)
+		v932, v933, v934, v935, v936, v937, v938 := v925.Add(v929), v923.Sub(v927), v925.Sub(v929), v924.Add(v928), v926.Add(v930), v924.Sub(v928), v926.Sub(v930)
+		v939, v940, v941, v942, v943, v944, v945 := v931.Add(v935), v932.Add(v936), v931.Sub(v935), v932.Sub(v936), v933.Add(v938), v933.Sub(v938), v934.Sub(v937)
+		v946, v947, v948 := v934.Add(v937), (*(*vf8)(unsafe.Add(constants, 2368))), (*(*vf8)(unsafe.Add(constants, 2400)))
+		v949, v950 := v945.Mul(v948), v948.Mul(v943)
+		v951, v952, v953 := v943.MulAddEvenSubOdd(v947, v949), v945.MulAddOddSubEven(v947, v950), (*(*vf8)(unsafe.Add(constants, 2432)))
+		v954 := (*(*vf8)(unsafe.Add(constants, 2464)))
+		v955, v956 := v942.Mul(v954), v954.Mul(v941)
+		v957, v958, v959 := v941.MulAddEvenSubOdd(v953, v955), v942.MulAddOddSubEven(v953, v956), (*(*vf8)(unsafe.Add(constants, 2496)))
+		v960 := (*(*vf8)(unsafe.Add(constants, 2528)))
+		v961, v962 := v946.Mul(v960), v960.Mul(v944)
+		v963, v964, v965 := v944.MulAddEvenSubOdd(v959, v961), v946.MulAddOddSubEven(v959, v962), v939.ToBits().InterleaveLoGrouped(v957.ToBits()).BitsToFloat32()
+		v966, v967 := v939.ToBits().InterleaveHiGrouped(v957.ToBits()).BitsToFloat32(), v940.ToBits().InterleaveLoGrouped(v958.ToBits()).BitsToFloat32()
+		v968, v969 := v940.ToBits().InterleaveHiGrouped(v958.ToBits()).BitsToFloat32(), v951.ToBits().InterleaveLoGrouped(v963.ToBits()).BitsToFloat32()
+		v970, v971 := v951.ToBits().InterleaveHiGrouped(v963.ToBits()).BitsToFloat32(), v952.ToBits().InterleaveLoGrouped(v964.ToBits()).BitsToFloat32()
+		v972, v973 := v952.ToBits().InterleaveHiGrouped(v964.ToBits()).BitsToFloat32(), v965.ToBits().InterleaveLoGrouped(v969.ToBits()).BitsToFloat32()
+		v974, v975 := v965.ToBits().InterleaveHiGrouped(v969.ToBits()).BitsToFloat32(), v967.ToBits().InterleaveLoGrouped(v971.ToBits()).BitsToFloat32()
+		v976, v977 := v967.ToBits().InterleaveHiGrouped(v971.ToBits()).BitsToFloat32(), v966.ToBits().InterleaveLoGrouped(v970.ToBits()).BitsToFloat32()
+		v978, v979 := v966.ToBits().InterleaveHiGrouped(v970.ToBits()).BitsToFloat32(), v968.ToBits().InterleaveLoGrouped(v972.ToBits()).BitsToFloat32()
+		v980, v981, v982, v983, v984 := v968.ToBits().InterleaveHiGrouped(v972.ToBits()).BitsToFloat32(), v973.Add(v977), v975.Add(v979), v973.Sub(v977), v975.Sub(v979)
+		v985, v986, v987, v988 := v974.Add(v978), v976.Add(v980), v974.Sub(v978), v976.Sub(v980)
+		v989, v990, v991, v992, v993, v994, v995 := v981.Add(v985), v982.Add(v986), v981.Sub(v985), v982.Sub(v986), v983.Add(v988), v983.Sub(v988), v984.Sub(v987)
+		v996, v997, v998 := v984.Add(v987), v989.Add(v991), v990.Add(v992)
+		v999, v1000 := v997.Add(v993), v998.Add(v995)
+		v1001, v1002, v1003, v1004 := v999.Add(v994), v1000.Add(v996), (*(*vf8)(sums)), (*(*vf8)(unsafe.Add(sums, 64)))
+		v1005, v1006 := v1001.Add(v1003), v1002.Add(v1004)
+		(*(*vf8)(sums)), (*(*vf8)(unsafe.Add(sums, 64))) = v1005, v1006
+		v1007 := v990.Mul(v990)
+		v1008, v1009, v1010 := v989.MulAdd(v989, v1007), (*(*vf8)(unsafe.Add(h, 768))), (*(*vf8)(unsafe.Add(h, 832)))
+		v1011, v1012 := v990.Mul(v1010), v1010.Mul(v989)
+		v1013, v1014, v1015 := v989.MulAddEvenSubOdd(v1009, v1011), v990.MulAddOddSubEven(v1009, v1012), (*(*vf8)(unsafe.Add(gains, 384)))
+		v1016 := v1015.Mul(v1008)
+		v1017, v1018 := v1016.Mul(v1015), v992.Mul(v992)
+		v1019, v1020, v1021 := v991.MulAdd(v991, v1018), (*(*vf8)(unsafe.Add(h, 800))), (*(*vf8)(unsafe.Add(h, 864)))
+		v1022, v1023 := v992.Mul(v1021), v1021.Mul(v991)
+		v1024, v1025, v1026 := v991.MulAddEvenSubOdd(v1020, v1022), v992.MulAddOddSubEven(v1020, v1023), (*(*vf8)(unsafe.Add(gains, 416)))
+		v1027 := v1026.Mul(v1019)
+		v1028, v1029 := v1027.Mul(v1026), v1008.Add(v1019)
+		v1030, v1031 := v1017.Add(v1028), v995.Mul(v995)
+		v1032, v1033, v1034 := v993.MulAdd(v993, v1031), (*(*vf8)(unsafe.Add(h, 896))), (*(*vf8)(unsafe.Add(h, 960)))
+		v1035, v1036 := v995.Mul(v1034), v1034.Mul(v993)
+		v1037, v1038, v1039 := v993.MulAddEvenSubOdd(v1033, v1035), v995.MulAddOddSubEven(v1033, v1036), (*(*vf8)(unsafe.Add(gains, 448)))
+		v1040 := v1039.Mul(v1032)
+		v1041, v1042 := v1040.Mul(v1039), v1029.Add(v1032)
+		v1043, v1044 := v1030.Add(v1041), v996.Mul(v996)
+		v1045, v1046, v1047 := v994.MulAdd(v994, v1044), (*(*vf8)(unsafe.Add(h, 928))), (*(*vf8)(unsafe.Add(h, 992)))
+		v1048, v1049 := v996.Mul(v1047), v1047.Mul(v994)
+		v1050, v1051, v1052 := v994.MulAddEvenSubOdd(v1046, v1048), v996.MulAddOddSubEven(v1046, v1049), (*(*vf8)(unsafe.Add(gains, 480)))
+		v1053 := v1052.Mul(v1045)
+		v1054, v1055 := v1053.Mul(v1052), v1042.Add(v1045)
+		v1056, v1057, v1058 := v1043.Add(v1054), (*(*vf8)(unsafe.Add(sums, 256))), (*(*vf8)(unsafe.Add(sums, 320)))
+		v1059, v1060 := v1055.Add(v1057), v1056.Add(v1058)
+		(*(*vf8)(unsafe.Add(sums, 256))), (*(*vf8)(unsafe.Add(sums, 320))) = v1059, v1060
+		v1061, v1062 := v1013.Add(v1024), v1014.Add(v1025)
+		v1063, v1064 := v1061.Add(v1037), v1062.Add(v1038)
+		v1065, v1066, v1067, v1068 := v1063.Add(v1050), v1064.Add(v1051), (*(*vf8)(unsafe.Add(sums, 128))), (*(*vf8)(unsafe.Add(sums, 192)))
+		v1069, v1070 := v1065.Add(v1067), v1066.Add(v1068)
+		(*(*vf8)(unsafe.Add(sums, 128))), (*(*vf8)(unsafe.Add(sums, 192))) = v1069, v1070
+		v1071, v1072, v1073, v1074, v1075, v1076 := v1014.Add(v1025), v1013.Add(v1024), v1014.Sub(v1025), v1013.Sub(v1024), v1038.Add(v1051), v1037.Add(v1050)
+		v1077, v1078, v1079, v1080, v1081, v1082 := v1038.Sub(v1051), v1037.Sub(v1050), v1071.Add(v1075), v1072.Add(v1076), v1071.Sub(v1075), v1072.Sub(v1076)
+		v1083, v1084, v1085, v1086 := v1073.Add(v1078), v1073.Sub(v1078), v1074.Sub(v1077), v1074.Add(v1077)
+		v1087, v1088 := v1082.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v1086), v1082.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v1086)
+		v1089, v1090 := v1081.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v1084), v1081.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v1084)
+		v1091, v1092 := v1080.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v1085), v1080.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v1085)
+		v1093, v1094 := v1079.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v1083), v1079.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v1083)
+		v1095, v1096 := v1092.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v1088), v1092.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v1088)
+		v1097, v1098 := v1094.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v1090), v1094.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v1090)
+		v1099, v1100 := v1091.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v1087), v1091.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v1087)
+		v1101, v1102 := v1093.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v1089), v1093.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v1089)
+		v1103, v1104 := (*(*vf8)(unsafe.Add(constants, 2560))), (*(*vf8)(unsafe.Add(constants, 2592)))
+		v1105, v1106 := v1096.Mul(v1104), v1104.Mul(v1098)
+		v1107, v1108, v1109 := v1098.MulAddEvenSubOdd(v1103, v1105), v1096.MulAddOddSubEven(v1103, v1106), (*(*vf8)(unsafe.Add(constants, 2624)))
+		v1110 := (*(*vf8)(unsafe.Add(constants, 2656)))
+		v1111, v1112 := v1100.Mul(v1110), v1110.Mul(v1102)
+		v1113, v1114, v1115 := v1102.MulAddEvenSubOdd(v1109, v1111), v1100.MulAddOddSubEven(v1109, v1112), (*(*vf8)(unsafe.Add(constants, 2688)))
+		v1116 := (*(*vf8)(unsafe.Add(constants, 2720)))
+		v1117, v1118 := v1095.Mul(v1116), v1116.Mul(v1097)
+		v1119, v1120, v1121, v1122 := v1097.MulAddEvenSubOdd(v1115, v1117), v1095.MulAddOddSubEven(v1115, v1118), v1101.Add(v1113), v1099.Add(v1114)
+		v1123, v1124, v1125, v1126, v1127, v1128 := v1101.Sub(v1113), v1099.Sub(v1114), v1119.Add(v1107), v1120.Add(v1108), v1119.Sub(v1107), v1120.Sub(v1108)
+		v1129, v1130, v1131, v1132, v1133, v1134 := v1121.Add(v1125), v1122.Add(v1126), v1121.Sub(v1125), v1122.Sub(v1126), v1123.Add(v1128), v1123.Sub(v1128)
+		v1135, v1136 := v1124.Sub(v1127), v1124.Add(v1127)
+		v1137, v1138, v1139 := v1132.ConcatPermute128Scalars(0, 2, v1136), v1132.ConcatPermute128Scalars(1, 3, v1136), v1131.ConcatPermute128Scalars(0, 2, v1134)
+		v1140, v1141, v1142 := v1131.ConcatPermute128Scalars(1, 3, v1134), v1130.ConcatPermute128Scalars(0, 2, v1135), v1130.ConcatPermute128Scalars(1, 3, v1135)
+		v1143, v1144 := v1129.ConcatPermute128Scalars(0, 2, v1133), v1129.ConcatPermute128Scalars(1, 3, v1133)
+		(*(*vf8)(unsafe.Add(p, 928))), (*(*vf8)(unsafe.Add(p, 992))) = v1138, v1140
+		(*(*vf8)(unsafe.Add(p, 896))), (*(*vf8)(unsafe.Add(p, 960))) = v1142, v1144
+		(*(*vf8)(unsafe.Add(p, 800))), (*(*vf8)(unsafe.Add(p, 864))) = v1137, v1139
+		(*(*vf8)(unsafe.Add(p, 768))), (*(*vf8)(unsafe.Add(p, 832))) = v1141, v1143
+		v1145, v1146, v1147, v1148 := (*(*vf8)(unsafe.Add(p, 896))), (*(*vf8)(unsafe.Add(p, 960))), (*(*vf8)(unsafe.Add(p, 768))), (*(*vf8)(unsafe.Add(p, 832)))
+		v1149, v1150, v1151, v1152 := (*(*vf8)(unsafe.Add(p, 640))), (*(*vf8)(unsafe.Add(p, 704))), (*(*vf8)(unsafe.Add(p, 512))), (*(*vf8)(unsafe.Add(p, 576)))
+		v1153, v1154, v1155, v1156 := (*(*vf8)(unsafe.Add(p, 384))), (*(*vf8)(unsafe.Add(p, 448))), (*(*vf8)(unsafe.Add(p, 256))), (*(*vf8)(unsafe.Add(p, 320)))
+		v1157, v1158, v1159, v1160 := (*(*vf8)(unsafe.Add(p, 128))), (*(*vf8)(unsafe.Add(p, 192))), (*(*vf8)(p)), (*(*vf8)(unsafe.Add(p, 64)))
+		v1161, v1162 := (*(*vf8)(unsafe.Add(constants, 2752))), (*(*vf8)(unsafe.Add(constants, 2784)))
+		v1163, v1164 := v1145.Mul(v1162), v1162.Mul(v1146)
+		v1165, v1166, v1167 := v1146.MulAddEvenSubOdd(v1161, v1163), v1145.MulAddOddSubEven(v1161, v1164), (*(*vf8)(unsafe.Add(constants, 2816)))
+		v1168 := (*(*vf8)(unsafe.Add(constants, 2848)))
+		v1169, v1170 := v1147.Mul(v1168), v1168.Mul(v1148)
+		v1171, v1172, v1173 := v1148.MulAddEvenSubOdd(v1167, v1169), v1147.MulAddOddSubEven(v1167, v1170), (*(*vf8)(unsafe.Add(constants, 2880)))
+		v1174 := (*(*vf8)(unsafe.Add(constants, 2912)))
+		v1175, v1176 := v1149.Mul(v1174), v1174.Mul(v1150)
+		v1177, v1178, v1179 := v1150.MulAddEvenSubOdd(v1173, v1175), v1149.MulAddOddSubEven(v1173, v1176), (*(*vf8)(unsafe.Add(constants, 2944)))
+		v1180 := (*(*vf8)(unsafe.Add(constants, 2976)))
+		v1181, v1182 := v1151.Mul(v1180), v1180.Mul(v1152)
+		v1183, v1184, v1185 := v1152.MulAddEvenSubOdd(v1179, v1181), v1151.MulAddOddSubEven(v1179, v1182), (*(*vf8)(unsafe.Add(constants, 3008)))
+		v1186 := (*(*vf8)(unsafe.Add(constants, 3040)))
+		v1187, v1188 := v1153.Mul(v1186), v1186.Mul(v1154)
+		v1189, v1190, v1191 := v1154.MulAddEvenSubOdd(v1185, v1187), v1153.MulAddOddSubEven(v1185, v1188), (*(*vf8)(unsafe.Add(constants, 3072)))
+		v1192 := (*(*vf8)(unsafe.Add(constants, 3104)))
+		v1193, v1194 := v1155.Mul(v1192), v1192.Mul(v1156)
+		v1195, v1196, v1197 := v1156.MulAddEvenSubOdd(v1191, v1193), v1155.MulAddOddSubEven(v1191, v1194), (*(*vf8)(unsafe.Add(constants, 3136)))
+		v1198 := (*(*vf8)(unsafe.Add(constants, 3168)))
+		v1199, v1200 := v1157.Mul(v1198), v1198.Mul(v1158)
+		v1201, v1202, v1203, v1204 := v1158.MulAddEvenSubOdd(v1197, v1199), v1157.MulAddOddSubEven(v1197, v1200), v1160.Add(v1183), v1159.Add(v1184)
+		v1205, v1206, v1207, v1208, v1209, v1210 := v1160.Sub(v1183), v1159.Sub(v1184), v1195.Add(v1171), v1196.Add(v1172), v1195.Sub(v1171), v1196.Sub(v1172)
+		v1211, v1212, v1213, v1214, v1215, v1216 := v1203.Add(v1207), v1204.Add(v1208), v1203.Sub(v1207), v1204.Sub(v1208), v1205.Add(v1210), v1205.Sub(v1210)
+		v1217, v1218, v1219, v1220, v1221, v1222 := v1206.Sub(v1209), v1206.Add(v1209), v1201.Add(v1177), v1202.Add(v1178), v1201.Sub(v1177), v1202.Sub(v1178)
+		v1223, v1224, v1225, v1226 := v1189.Add(v1165), v1190.Add(v1166), v1189.Sub(v1165), v1190.Sub(v1166)
+		v1227, v1228, v1229, v1230, v1231, v1232 := v1219.Add(v1223), v1220.Add(v1224), v1219.Sub(v1223), v1220.Sub(v1224), v1221.Add(v1226), v1221.Sub(v1226)
+		v1233, v1234, v1235, v1236, v1237, v1238 := v1222.Sub(v1225), v1222.Add(v1225), v1211.Add(v1227), v1212.Add(v1228), v1211.Sub(v1227), v1212.Sub(v1228)
+		v1239, v1240, v1241 := v1231.Add(v1233), v1233.Sub(v1231), *(*vf8)(unsafe.Add(constants, 256))
+		v1242, v1243, v1244 := v1239.MulAdd(v1241, v1215), v1240.MulAdd(v1241, v1217), *(*vf8)(unsafe.Add(constants, 288))
+		v1245, v1246, v1247, v1248, v1249 := v1239.MulAdd(v1244, v1215), v1240.MulAdd(v1244, v1217), v1213.Add(v1230), v1213.Sub(v1230), v1214.Sub(v1229)
+		v1250, v1251, v1252 := v1214.Add(v1229), v1232.Sub(v1234), v1234.Add(v1232)
+		v1253, v1254, v1255, v1256 := v1251.MulAdd(v1244, v1216), v1244.MulAdd(v1252, v1218), v1251.MulAdd(v1241, v1216), v1252.MulAdd(v1241, v1218)
+		(*(*vf8)(unsafe.Add(p, 896))), (*(*vf8)(unsafe.Add(p, 960))) = v1256, v1255
+		(*(*vf8)(unsafe.Add(p, 768))), (*(*vf8)(unsafe.Add(p, 832))) = v1250, v1248
+		(*(*vf8)(unsafe.Add(p, 640))), (*(*vf8)(unsafe.Add(p, 704))) = v1246, v1245
+		(*(*vf8)(unsafe.Add(p, 512))), (*(*vf8)(unsafe.Add(p, 576))) = v1238, v1237
+		(*(*vf8)(unsafe.Add(p, 384))), (*(*vf8)(unsafe.Add(p, 448))) = v1254, v1253
+		(*(*vf8)(unsafe.Add(p, 256))), (*(*vf8)(unsafe.Add(p, 320))) = v1249, v1247
+		(*(*vf8)(unsafe.Add(p, 128))), (*(*vf8)(unsafe.Add(p, 192))) = v1243, v1242
+		(*(*vf8)(p)), (*(*vf8)(unsafe.Add(p, 64))) = v1236, v1235
+		v1257, v1258, v1259, v1260 := (*(*vf8)(unsafe.Add(p, 928))), (*(*vf8)(unsafe.Add(p, 992))), (*(*vf8)(unsafe.Add(p, 800))), (*(*vf8)(unsafe.Add(p, 864)))
+		v1261, v1262, v1263, v1264 := (*(*vf8)(unsafe.Add(p, 672))), (*(*vf8)(unsafe.Add(p, 736))), (*(*vf8)(unsafe.Add(p, 544))), (*(*vf8)(unsafe.Add(p, 608)))
+		v1265, v1266, v1267, v1268 := (*(*vf8)(unsafe.Add(p, 416))), (*(*vf8)(unsafe.Add(p, 480))), (*(*vf8)(unsafe.Add(p, 288))), (*(*vf8)(unsafe.Add(p, 352)))
+		v1269, v1270, v1271, v1272 := (*(*vf8)(unsafe.Add(p, 160))), (*(*vf8)(unsafe.Add(p, 224))), (*(*vf8)(unsafe.Add(p, 32))), (*(*vf8)(unsafe.Add(p, 96)))
+		v1273, v1274 := (*(*vf8)(unsafe.Add(constants, 3200))), (*(*vf8)(unsafe.Add(constants, 3232)))
+		v1275, v1276 := v1257.Mul(v1274), v1274.Mul(v1258)
+		v1277, v1278, v1279 := v1258.MulAddEvenSubOdd(v1273, v1275), v1257.MulAddOddSubEven(v1273, v1276), (*(*vf8)(unsafe.Add(constants, 3264)))
+		v1280 := (*(*vf8)(unsafe.Add(constants, 3296)))
+		v1281, v1282 := v1259.Mul(v1280), v1280.Mul(v1260)
+		v1283, v1284, v1285 := v1260.MulAddEvenSubOdd(v1279, v1281), v1259.MulAddOddSubEven(v1279, v1282), (*(*vf8)(unsafe.Add(constants, 3328)))
+		v1286 := (*(*vf8)(unsafe.Add(constants, 3360)))
+		v1287, v1288 := v1261.Mul(v1286), v1286.Mul(v1262)
+		v1289, v1290, v1291 := v1262.MulAddEvenSubOdd(v1285, v1287), v1261.MulAddOddSubEven(v1285, v1288), (*(*vf8)(unsafe.Add(constants, 3392)))
+		v1292 := (*(*vf8)(unsafe.Add(constants, 3424)))
+		v1293, v1294 := v1263.Mul(v1292), v1292.Mul(v1264)
+		v1295, v1296, v1297 := v1264.MulAddEvenSubOdd(v1291, v1293), v1263.MulAddOddSubEven(v1291, v1294), (*(*vf8)(unsafe.Add(constants, 3456)))
+		v1298 := (*(*vf8)(unsafe.Add(constants, 3488)))
+		v1299, v1300 := v1265.Mul(v1298), v1298.Mul(v1266)
+		v1301, v1302, v1303 := v1266.MulAddEvenSubOdd(v1297, v1299), v1265.MulAddOddSubEven(v1297, v1300), (*(*vf8)(unsafe.Add(constants, 3520)))
+		v1304 := (*(*vf8)(unsafe.Add(constants, 3552)))
+		v1305, v1306 := v1267.Mul(v1304), v1304.Mul(v1268)
+		v1307, v1308, v1309 := v1268.MulAddEvenSubOdd(v1303, v1305), v1267.MulAddOddSubEven(v1303, v1306), (*(*vf8)(unsafe.Add(constants, 3584)))
+		v1310 := (*(*vf8)(unsafe.Add(constants, 3616)))
+		v1311, v1312 := v1269.Mul(v1310), v1310.Mul(v1270)
+		v1313, v1314, v1315, v1316 := v1270.MulAddEvenSubOdd(v1309, v1311), v1269.MulAddOddSubEven(v1309, v1312), v1272.Add(v1295), v1271.Add(v1296)
+		v1317, v1318, v1319, v1320, v1321, v1322 := v1272.Sub(v1295), v1271.Sub(v1296), v1307.Add(v1283), v1308.Add(v1284), v1307.Sub(v1283), v1308.Sub(v1284)
+		v1323, v1324, v1325, v1326, v1327, v1328 := v1315.Add(v1319), v1316.Add(v1320), v1315.Sub(v1319), v1316.Sub(v1320), v1317.Add(v1322), v1317.Sub(v1322)
+		v1329, v1330, v1331, v1332, v1333, v1334 := v1318.Sub(v1321), v1318.Add(v1321), v1313.Add(v1289), v1314.Add(v1290), v1313.Sub(v1289), v1314.Sub(v1290)
+		v1335, v1336, v1337, v1338 := v1301.Add(v1277), v1302.Add(v1278), v1301.Sub(v1277), v1302.Sub(v1278)
+		v1339, v1340, v1341, v1342, v1343, v1344 := v1331.Add(v1335), v1332.Add(v1336), v1331.Sub(v1335), v1332.Sub(v1336), v1333.Add(v1338), v1333.Sub(v1338)
+		v1345, v1346, v1347, v1348, v1349, v1350 := v1334.Sub(v1337), v1334.Add(v1337), v1323.Add(v1339), v1324.Add(v1340), v1323.Sub(v1339), v1324.Sub(v1340)
+		v1351, v1352, v1353 := v1343.Add(v1345), v1345.Sub(v1343), *(*vf8)(unsafe.Add(constants, 256))
+		v1354, v1355, v1356 := v1351.MulAdd(v1353, v1327), v1352.MulAdd(v1353, v1329), *(*vf8)(unsafe.Add(constants, 288))
+		v1357, v1358, v1359, v1360, v1361 := v1351.MulAdd(v1356, v1327), v1352.MulAdd(v1356, v1329), v1325.Add(v1342), v1325.Sub(v1342), v1326.Sub(v1341)
+		v1362, v1363, v1364 := v1326.Add(v1341), v1344.Sub(v1346), v1346.Add(v1344)
+		v1365, v1366, v1367, v1368 := v1363.MulAdd(v1356, v1328), v1356.MulAdd(v1364, v1330), v1363.MulAdd(v1353, v1328), v1364.MulAdd(v1353, v1330)
+		(*(*vf8)(unsafe.Add(p, 928))), (*(*vf8)(unsafe.Add(p, 992))) = v1368, v1367
+		(*(*vf8)(unsafe.Add(p, 800))), (*(*vf8)(unsafe.Add(p, 864))) = v1362, v1360
+		(*(*vf8)(unsafe.Add(p, 672))), (*(*vf8)(unsafe.Add(p, 736))) = v1358, v1357
+		(*(*vf8)(unsafe.Add(p, 544))), (*(*vf8)(unsafe.Add(p, 608))) = v1350, v1349
+		(*(*vf8)(unsafe.Add(p, 416))), (*(*vf8)(unsafe.Add(p, 480))) = v1366, v1365
+		(*(*vf8)(unsafe.Add(p, 288))), (*(*vf8)(unsafe.Add(p, 352))) = v1361, v1359
+		(*(*vf8)(unsafe.Add(p, 160))), (*(*vf8)(unsafe.Add(p, 224))) = v1355, v1354
+		(*(*vf8)(unsafe.Add(p, 32))), (*(*vf8)(unsafe.Add(p, 96))) = v1348, v1347
+		p = unsafe.Add(p, 1024)
+		h = unsafe.Add(h, 1024)
+		gains = unsafe.Add(gains, 512)
 	}
 	archsimd.ClearAVXUpperBits()
 }
@@ -4429,22 +4842,22 @@ func chirpBySeriesx8(h, f, gains unsafe.Pointer, n int, c *[7]float64) {
 		for left, h := 2, h; left > 0; left-- {
 			v29 := (*(*vu8)(h))
 			v30 := v29.Add(v29)
-			v31, v33 := v30.BitsToInt32().ConvertToFloat32(), *(*vf8)(unsafe.Add(constants, 1120))
-			v34, v35 := v31.Mul(v33), *(*vu8)(unsafe.Add(constants, 1152))
-			v36, v37 := v29.Add(v35), *(*vu8)(unsafe.Add(constants, 1184))
+			v31, v33 := v30.BitsToInt32().ConvertToFloat32(), *(*vf8)(unsafe.Add(constants, 3680))
+			v34, v35 := v31.Mul(v33), *(*vu8)(unsafe.Add(constants, 3712))
+			v36, v37 := v29.Add(v35), *(*vu8)(unsafe.Add(constants, 3744))
 			v38 := v36.And(v37)
 			v39 := v38.Xor((*(*vu8)(gains)))
-			v40, v41, v42 := v39.BitsToFloat32(), v34.Mul(v34), *(*vf8)(unsafe.Add(constants, 1216))
-			v43, v44 := v41.Mul(v42), *(*vf8)(unsafe.Add(constants, 1248))
-			v45, v46 := v43.Add(v44), *(*vf8)(unsafe.Add(constants, 1280))
-			v47, v48 := v45.MulAdd(v41, v46), *(*vf8)(unsafe.Add(constants, 1312))
-			v49, v50 := v47.MulAdd(v41, v48), *(*vf8)(unsafe.Add(constants, 1344))
-			v51, v52 := v49.MulAdd(v41, v50), *(*vf8)(unsafe.Add(constants, 1376))
-			v53, v54 := v51.MulAdd(v41, v52), *(*vf8)(unsafe.Add(constants, 1408))
-			v55, v56 := v41.Mul(v54), *(*vf8)(unsafe.Add(constants, 1440))
-			v57, v58 := v55.Add(v56), *(*vf8)(unsafe.Add(constants, 1472))
-			v59, v60 := v57.MulAdd(v41, v58), *(*vf8)(unsafe.Add(constants, 1504))
-			v61, v62 := v59.MulAdd(v41, v60), *(*vf8)(unsafe.Add(constants, 1536))
+			v40, v41, v42 := v39.BitsToFloat32(), v34.Mul(v34), *(*vf8)(unsafe.Add(constants, 3776))
+			v43, v44 := v41.Mul(v42), *(*vf8)(unsafe.Add(constants, 3808))
+			v45, v46 := v43.Add(v44), *(*vf8)(unsafe.Add(constants, 3840))
+			v47, v48 := v45.MulAdd(v41, v46), *(*vf8)(unsafe.Add(constants, 3872))
+			v49, v50 := v47.MulAdd(v41, v48), *(*vf8)(unsafe.Add(constants, 3904))
+			v51, v52 := v49.MulAdd(v41, v50), *(*vf8)(unsafe.Add(constants, 3936))
+			v53, v54 := v51.MulAdd(v41, v52), *(*vf8)(unsafe.Add(constants, 3968))
+			v55, v56 := v41.Mul(v54), *(*vf8)(unsafe.Add(constants, 4000))
+			v57, v58 := v55.Add(v56), *(*vf8)(unsafe.Add(constants, 4032))
+			v59, v60 := v57.MulAdd(v41, v58), *(*vf8)(unsafe.Add(constants, 4064))
+			v61, v62 := v59.MulAdd(v41, v60), *(*vf8)(unsafe.Add(constants, 4096))
 			v63, v64, v65 := v61.MulAdd(v41, v62), v53.Mul(v40), v34.Mul(v40)
 			v66 := v63.Mul(v65)
 			(*(*vf8)(h)), (*(*vf8)(unsafe.Add(h, 64))) = v64, v66
@@ -4488,22 +4901,22 @@ func chirpByDivisionx8(h, f, gains unsafe.Pointer, n int, c *[7]float64) {
 		for left, h := 2, h; left > 0; left-- {
 			v23 := (*(*vu8)(h))
 			v24 := v23.Add(v23)
-			v25, v27 := v24.BitsToInt32().ConvertToFloat32(), *(*vf8)(unsafe.Add(constants, 1120))
-			v28, v29 := v25.Mul(v27), *(*vu8)(unsafe.Add(constants, 1152))
-			v30, v31 := v23.Add(v29), *(*vu8)(unsafe.Add(constants, 1184))
+			v25, v27 := v24.BitsToInt32().ConvertToFloat32(), *(*vf8)(unsafe.Add(constants, 3680))
+			v28, v29 := v25.Mul(v27), *(*vu8)(unsafe.Add(constants, 3712))
+			v30, v31 := v23.Add(v29), *(*vu8)(unsafe.Add(constants, 3744))
 			v32 := v30.And(v31)
 			v33 := v32.Xor((*(*vu8)(gains)))
-			v34, v35, v36 := v33.BitsToFloat32(), v28.Mul(v28), *(*vf8)(unsafe.Add(constants, 1216))
-			v37, v38 := v35.Mul(v36), *(*vf8)(unsafe.Add(constants, 1248))
-			v39, v40 := v37.Add(v38), *(*vf8)(unsafe.Add(constants, 1280))
-			v41, v42 := v39.MulAdd(v35, v40), *(*vf8)(unsafe.Add(constants, 1312))
-			v43, v44 := v41.MulAdd(v35, v42), *(*vf8)(unsafe.Add(constants, 1344))
-			v45, v46 := v43.MulAdd(v35, v44), *(*vf8)(unsafe.Add(constants, 1376))
-			v47, v48 := v45.MulAdd(v35, v46), *(*vf8)(unsafe.Add(constants, 1408))
-			v49, v50 := v35.Mul(v48), *(*vf8)(unsafe.Add(constants, 1440))
-			v51, v52 := v49.Add(v50), *(*vf8)(unsafe.Add(constants, 1472))
-			v53, v54 := v51.MulAdd(v35, v52), *(*vf8)(unsafe.Add(constants, 1504))
-			v55, v56 := v53.MulAdd(v35, v54), *(*vf8)(unsafe.Add(constants, 1536))
+			v34, v35, v36 := v33.BitsToFloat32(), v28.Mul(v28), *(*vf8)(unsafe.Add(constants, 3776))
+			v37, v38 := v35.Mul(v36), *(*vf8)(unsafe.Add(constants, 3808))
+			v39, v40 := v37.Add(v38), *(*vf8)(unsafe.Add(constants, 3840))
+			v41, v42 := v39.MulAdd(v35, v40), *(*vf8)(unsafe.Add(constants, 3872))
+			v43, v44 := v41.MulAdd(v35, v42), *(*vf8)(unsafe.Add(constants, 3904))
+			v45, v46 := v43.MulAdd(v35, v44), *(*vf8)(unsafe.Add(constants, 3936))
+			v47, v48 := v45.MulAdd(v35, v46), *(*vf8)(unsafe.Add(constants, 3968))
+			v49, v50 := v35.Mul(v48), *(*vf8)(unsafe.Add(constants, 4000))
+			v51, v52 := v49.Add(v50), *(*vf8)(unsafe.Add(constants, 4032))
+			v53, v54 := v51.MulAdd(v35, v52), *(*vf8)(unsafe.Add(constants, 4064))
+			v55, v56 := v53.MulAdd(v35, v54), *(*vf8)(unsafe.Add(constants, 4096))
 			v57, v58, v59 := v55.MulAdd(v35, v56), v47.Mul(v34), v28.Mul(v34)
 			v60 := v57.Mul(v59)
 			(*(*vf8)(h)), (*(*vf8)(unsafe.Add(h, 64))) = v58, v60
@@ -4515,86 +4928,176 @@ func chirpByDivisionx8(h, f, gains unsafe.Pointer, n int, c *[7]float64) {
 	archsimd.ClearAVXUpperBits()
 }
 
-var turnBinsx8 = []int{0, 4, 1, 5, 2, 6, 3, 7}
+var turnBinsx8 = []int{0, 4, 8, 12, 1, 5, 9, 13, 2, 6, 10, 14, 3, 7, 11, 15}
 
 //go:norace
 //go:nocheckptr
-func scatterx8(p unsafe.Pointer, series []unsafe.Pointer) {
+func scatterx8(p, q unsafe.Pointer, series []unsafe.Pointer) {
 	constants := constantsx8
-	_ = series[7]
+	_ = series[15]
 	for back := 0; back > -512; {
-		v1, v2, v3, v4, v5 := (*(*vf8)(p)), (*(*vf8)(unsafe.Add(p, 32))), (*(*vf8)(unsafe.Add(p, 128))), (*(*vf8)(unsafe.Add(p, 160))), (*(*vf8)(unsafe.Add(p, 256)))
-		v6, v7, v8, v9 := (*(*vf8)(unsafe.Add(p, 288))), (*(*vf8)(unsafe.Add(p, 384))), (*(*vf8)(unsafe.Add(p, 416))), v1.ConcatPermute128Scalars(0, 2, v5)
+		v1, v2, v3, v4, v5 := (*(*vf8)(p)), (*(*vf8)(unsafe.Add(p, 32))), (*(*vf8)(q)), (*(*vf8)(unsafe.Add(q, 32))), (*(*vf8)(unsafe.Add(p, 256)))
+		v6, v7, v8, v9 := (*(*vf8)(unsafe.Add(p, 288))), (*(*vf8)(unsafe.Add(q, 256))), (*(*vf8)(unsafe.Add(q, 288))), v1.ConcatPermute128Scalars(0, 2, v5)
 		v10, v11, v12 := v1.ConcatPermute128Scalars(1, 3, v5), v2.ConcatPermute128Scalars(0, 2, v6), v2.ConcatPermute128Scalars(1, 3, v6)
 		v13, v14, v15 := v3.ConcatPermute128Scalars(0, 2, v7), v3.ConcatPermute128Scalars(1, 3, v7), v4.ConcatPermute128Scalars(0, 2, v8)
-		v16, v17 := v4.ConcatPermute128Scalars(1, 3, v8), v9.ToBits().InterleaveLoGrouped(v13.ToBits()).BitsToFloat32()
-		v18, v19 := v9.ToBits().InterleaveHiGrouped(v13.ToBits()).BitsToFloat32(), v11.ToBits().InterleaveLoGrouped(v15.ToBits()).BitsToFloat32()
-		v20, v21 := v11.ToBits().InterleaveHiGrouped(v15.ToBits()).BitsToFloat32(), v10.ToBits().InterleaveLoGrouped(v14.ToBits()).BitsToFloat32()
-		v22, v23 := v10.ToBits().InterleaveHiGrouped(v14.ToBits()).BitsToFloat32(), v12.ToBits().InterleaveLoGrouped(v16.ToBits()).BitsToFloat32()
-		v24, v25, v26, v27, v28 := v12.ToBits().InterleaveHiGrouped(v16.ToBits()).BitsToFloat32(), v17.Add(v21), v19.Add(v23), v17.Sub(v21), v19.Sub(v23)
-		v29, v30, v31, v32 := v18.Add(v22), v20.Add(v24), v18.Sub(v22), v20.Sub(v24)
-		v33, v34, v35, v36, v37, v38, v39, v40 := v25.Add(v29), v26.Add(v30), v25.Sub(v29), v26.Sub(v30), v27.Add(v32), v27.Sub(v32), v28.Sub(v31), v28.Add(v31)
-		v41, v42 := (*(*vf8)(unsafe.Add(constants, 1568))), (*(*vf8)(unsafe.Add(constants, 1600)))
-		v43, v44 := v39.Mul(v42), v42.Mul(v37)
-		v45, v46, v47 := v37.MulAddEvenSubOdd(v41, v43), v39.MulAddOddSubEven(v41, v44), (*(*vf8)(unsafe.Add(constants, 1632)))
-		v48 := (*(*vf8)(unsafe.Add(constants, 1664)))
-		v49, v50 := v36.Mul(v48), v48.Mul(v35)
-		v51, v52, v53 := v35.MulAddEvenSubOdd(v47, v49), v36.MulAddOddSubEven(v47, v50), (*(*vf8)(unsafe.Add(constants, 1696)))
-		v54 := (*(*vf8)(unsafe.Add(constants, 1728)))
-		v55, v56 := v40.Mul(v54), v54.Mul(v38)
-		v57, v58 := v38.MulAddEvenSubOdd(v53, v55), v40.MulAddOddSubEven(v53, v56)
-		(*(*vf8)(p)), (*(*vf8)(unsafe.Add(p, 32))) = v33, v34
-		(*(*vf8)(unsafe.Add(p, 128))), (*(*vf8)(unsafe.Add(p, 160))) = v45, v46
-		(*(*vf8)(unsafe.Add(p, 256))), (*(*vf8)(unsafe.Add(p, 288))) = v51, v52
-		(*(*vf8)(unsafe.Add(p, 384))), (*(*vf8)(unsafe.Add(p, 416))) = v57, v58
-		v59, v60, v61, v62 := (*(*vf8)(unsafe.Add(p, 64))), (*(*vf8)(unsafe.Add(p, 96))), (*(*vf8)(unsafe.Add(p, 192))), (*(*vf8)(unsafe.Add(p, 224)))
-		v63, v64, v65, v66 := (*(*vf8)(unsafe.Add(p, 320))), (*(*vf8)(unsafe.Add(p, 352))), (*(*vf8)(unsafe.Add(p, 448))), (*(*vf8)(unsafe.Add(p, 480)))
-		v67, v68, v69 := v59.ConcatPermute128Scalars(0, 2, v63), v59.ConcatPermute128Scalars(1, 3, v63), v60.ConcatPermute128Scalars(0, 2, v64)
-		v70, v71, v72 := v60.ConcatPermute128Scalars(1, 3, v64), v61.ConcatPermute128Scalars(0, 2, v65), v61.ConcatPermute128Scalars(1, 3, v65)
-		v73, v74, v75 := v62.ConcatPermute128Scalars(0, 2, v66), v62.ConcatPermute128Scalars(1, 3, v66), v67.ToBits().InterleaveLoGrouped(v71.ToBits()).BitsToFloat32()
-		v76, v77 := v67.ToBits().InterleaveHiGrouped(v71.ToBits()).BitsToFloat32(), v69.ToBits().InterleaveLoGrouped(v73.ToBits()).BitsToFloat32()
-		v78, v79 := v69.ToBits().InterleaveHiGrouped(v73.ToBits()).BitsToFloat32(), v68.ToBits().InterleaveLoGrouped(v72.ToBits()).BitsToFloat32()
-		v80, v81 := v68.ToBits().InterleaveHiGrouped(v72.ToBits()).BitsToFloat32(), v70.ToBits().InterleaveLoGrouped(v74.ToBits()).BitsToFloat32()
-		v82, v83, v84, v85, v86 := v70.ToBits().InterleaveHiGrouped(v74.ToBits()).BitsToFloat32(), v75.Add(v79), v77.Add(v81), v75.Sub(v79), v77.Sub(v81)
-		v87, v88, v89, v90 := v76.Add(v80), v78.Add(v82), v76.Sub(v80), v78.Sub(v82)
-		v91, v92, v93, v94, v95, v96, v97, v98 := v83.Add(v87), v84.Add(v88), v83.Sub(v87), v84.Sub(v88), v85.Add(v90), v85.Sub(v90), v86.Sub(v89), v86.Add(v89)
-		v99, v100 := (*(*vf8)(unsafe.Add(constants, 1760))), (*(*vf8)(unsafe.Add(constants, 1792)))
-		v101, v102 := v97.Mul(v100), v100.Mul(v95)
-		v103, v104, v105 := v95.MulAddEvenSubOdd(v99, v101), v97.MulAddOddSubEven(v99, v102), (*(*vf8)(unsafe.Add(constants, 1824)))
-		v106 := (*(*vf8)(unsafe.Add(constants, 1856)))
-		v107, v108 := v94.Mul(v106), v106.Mul(v93)
-		v109, v110, v111 := v93.MulAddEvenSubOdd(v105, v107), v94.MulAddOddSubEven(v105, v108), (*(*vf8)(unsafe.Add(constants, 1888)))
-		v112 := (*(*vf8)(unsafe.Add(constants, 1920)))
-		v113, v114 := v98.Mul(v112), v112.Mul(v96)
-		v115, v116, v117, v118 := v96.MulAddEvenSubOdd(v111, v113), v98.MulAddOddSubEven(v111, v114), (*(*vf8)(p)), (*(*vf8)(unsafe.Add(p, 32)))
-		v119, v120 := v117.ToBits().InterleaveLoGrouped(v91.ToBits()).BitsToFloat32(), v117.ToBits().InterleaveHiGrouped(v91.ToBits()).BitsToFloat32()
-		v121, v122 := v118.ToBits().InterleaveLoGrouped(v92.ToBits()).BitsToFloat32(), v118.ToBits().InterleaveHiGrouped(v92.ToBits()).BitsToFloat32()
-		v123, v124, v125, v126, v127 := v119.Add(v120), v121.Add(v122), v119.Sub(v120), v121.Sub(v122), unsafe.Add(series[0], -back)
-		(*(*vf8)(v127)), (*(*vf8)(unsafe.Add(v127, 64))) = v123, v124
-		v128 := unsafe.Add(series[1], -back)
-		(*(*vf8)(v128)), (*(*vf8)(unsafe.Add(v128, 64))) = v125, v126
-		v129, v130 := (*(*vf8)(unsafe.Add(p, 128))), (*(*vf8)(unsafe.Add(p, 160)))
-		v131, v132 := v129.ToBits().InterleaveLoGrouped(v103.ToBits()).BitsToFloat32(), v129.ToBits().InterleaveHiGrouped(v103.ToBits()).BitsToFloat32()
-		v133, v134 := v130.ToBits().InterleaveLoGrouped(v104.ToBits()).BitsToFloat32(), v130.ToBits().InterleaveHiGrouped(v104.ToBits()).BitsToFloat32()
-		v135, v136, v137, v138, v139 := v131.Add(v132), v133.Add(v134), v131.Sub(v132), v133.Sub(v134), unsafe.Add(series[2], -back)
-		(*(*vf8)(v139)), (*(*vf8)(unsafe.Add(v139, 64))) = v135, v136
-		v140 := unsafe.Add(series[3], -back)
-		(*(*vf8)(v140)), (*(*vf8)(unsafe.Add(v140, 64))) = v137, v138
-		v141, v142 := (*(*vf8)(unsafe.Add(p, 256))), (*(*vf8)(unsafe.Add(p, 288)))
-		v143, v144 := v141.ToBits().InterleaveLoGrouped(v109.ToBits()).BitsToFloat32(), v141.ToBits().InterleaveHiGrouped(v109.ToBits()).BitsToFloat32()
-		v145, v146 := v142.ToBits().InterleaveLoGrouped(v110.ToBits()).BitsToFloat32(), v142.ToBits().InterleaveHiGrouped(v110.ToBits()).BitsToFloat32()
-		v147, v148, v149, v150, v151 := v143.Add(v144), v145.Add(v146), v143.Sub(v144), v145.Sub(v146), unsafe.Add(series[4], -back)
-		(*(*vf8)(v151)), (*(*vf8)(unsafe.Add(v151, 64))) = v147, v148
-		v152 := unsafe.Add(series[5], -back)
-		(*(*vf8)(v152)), (*(*vf8)(unsafe.Add(v152, 64))) = v149, v150
-		v153, v154 := (*(*vf8)(unsafe.Add(p, 384))), (*(*vf8)(unsafe.Add(p, 416)))
-		v155, v156 := v153.ToBits().InterleaveLoGrouped(v115.ToBits()).BitsToFloat32(), v153.ToBits().InterleaveHiGrouped(v115.ToBits()).BitsToFloat32()
-		v157, v158 := v154.ToBits().InterleaveLoGrouped(v116.ToBits()).BitsToFloat32(), v154.ToBits().InterleaveHiGrouped(v116.ToBits()).BitsToFloat32()
-		v159, v160, v161, v162, v163 := v155.Add(v156), v157.Add(v158), v155.Sub(v156), v157.Sub(v158), unsafe.Add(series[6], -back)
-		(*(*vf8)(v163)), (*(*vf8)(unsafe.Add(v163, 64))) = v159, v160
-		v164 := unsafe.Add(series[7], -back)
-		(*(*vf8)(v164)), (*(*vf8)(unsafe.Add(v164, 64))) = v161, v162
+		v16, v17, v18, v19, v20, v21 := v4.ConcatPermute128Scalars(1, 3, v8), v9.Add(v13), v11.Add(v15), v9.Sub(v13), v11.Sub(v15), v10.Add(v14)
+		v22, v23, v24, v25 := v12.Add(v16), v10.Sub(v14), v12.Sub(v16), v17.Add(v21)
+		v26, v27, v28, v29, v30, v31, v32 := v18.Add(v22), v17.Sub(v21), v18.Sub(v22), v19.Add(v24), v19.Sub(v24), v20.Sub(v23), v20.Add(v23)
+		v33, v34 := (*(*vf8)(unsafe.Add(constants, 4128))), (*(*vf8)(unsafe.Add(constants, 4160)))
+		v35, v36 := v31.Mul(v34), v34.Mul(v29)
+		v37, v38, v39 := v29.MulAddEvenSubOdd(v33, v35), v31.MulAddOddSubEven(v33, v36), (*(*vf8)(unsafe.Add(constants, 4192)))
+		v40 := (*(*vf8)(unsafe.Add(constants, 4224)))
+		v41, v42 := v28.Mul(v40), v40.Mul(v27)
+		v43, v44, v45 := v27.MulAddEvenSubOdd(v39, v41), v28.MulAddOddSubEven(v39, v42), (*(*vf8)(unsafe.Add(constants, 4256)))
+		v46 := (*(*vf8)(unsafe.Add(constants, 4288)))
+		v47, v48 := v32.Mul(v46), v46.Mul(v30)
+		v49, v50 := v30.MulAddEvenSubOdd(v45, v47), v32.MulAddOddSubEven(v45, v48)
+		(*(*vf8)(p)), (*(*vf8)(unsafe.Add(p, 32))) = v25, v26
+		(*(*vf8)(unsafe.Add(p, 256))), (*(*vf8)(unsafe.Add(p, 288))) = v37, v38
+		(*(*vf8)(q)), (*(*vf8)(unsafe.Add(q, 32))) = v43, v44
+		(*(*vf8)(unsafe.Add(q, 256))), (*(*vf8)(unsafe.Add(q, 288))) = v49, v50
+		v51, v52, v53, v54 := (*(*vf8)(unsafe.Add(p, 64))), (*(*vf8)(unsafe.Add(p, 96))), (*(*vf8)(unsafe.Add(q, 64))), (*(*vf8)(unsafe.Add(q, 96)))
+		v55, v56, v57, v58 := (*(*vf8)(unsafe.Add(p, 320))), (*(*vf8)(unsafe.Add(p, 352))), (*(*vf8)(unsafe.Add(q, 320))), (*(*vf8)(unsafe.Add(q, 352)))
+		v59, v60, v61 := v51.ConcatPermute128Scalars(0, 2, v55), v51.ConcatPermute128Scalars(1, 3, v55), v52.ConcatPermute128Scalars(0, 2, v56)
+		v62, v63, v64 := v52.ConcatPermute128Scalars(1, 3, v56), v53.ConcatPermute128Scalars(0, 2, v57), v53.ConcatPermute128Scalars(1, 3, v57)
+		v65, v66, v67 := v54.ConcatPermute128Scalars(0, 2, v58), v54.ConcatPermute128Scalars(1, 3, v58), v59.Add(v63)
+		v68, v69, v70, v71, v72, v73, v74 := v61.Add(v65), v59.Sub(v63), v61.Sub(v65), v60.Add(v64), v62.Add(v66), v60.Sub(v64), v62.Sub(v66)
+		v75, v76, v77, v78, v79, v80, v81, v82 := v67.Add(v71), v68.Add(v72), v67.Sub(v71), v68.Sub(v72), v69.Add(v74), v69.Sub(v74), v70.Sub(v73), v70.Add(v73)
+		v83, v84 := (*(*vf8)(unsafe.Add(constants, 4320))), (*(*vf8)(unsafe.Add(constants, 4352)))
+		v85, v86 := v81.Mul(v84), v84.Mul(v79)
+		v87, v88, v89 := v79.MulAddEvenSubOdd(v83, v85), v81.MulAddOddSubEven(v83, v86), (*(*vf8)(unsafe.Add(constants, 4384)))
+		v90 := (*(*vf8)(unsafe.Add(constants, 4416)))
+		v91, v92 := v78.Mul(v90), v90.Mul(v77)
+		v93, v94, v95 := v77.MulAddEvenSubOdd(v89, v91), v78.MulAddOddSubEven(v89, v92), (*(*vf8)(unsafe.Add(constants, 4448)))
+		v96 := (*(*vf8)(unsafe.Add(constants, 4480)))
+		v97, v98 := v82.Mul(v96), v96.Mul(v80)
+		v99, v100 := v80.MulAddEvenSubOdd(v95, v97), v82.MulAddOddSubEven(v95, v98)
+		(*(*vf8)(unsafe.Add(p, 64))), (*(*vf8)(unsafe.Add(p, 96))) = v75, v76
+		(*(*vf8)(unsafe.Add(p, 320))), (*(*vf8)(unsafe.Add(p, 352))) = v87, v88
+		(*(*vf8)(unsafe.Add(q, 64))), (*(*vf8)(unsafe.Add(q, 96))) = v93, v94
+		(*(*vf8)(unsafe.Add(q, 320))), (*(*vf8)(unsafe.Add(q, 352))) = v99, v100
+		v101, v102, v103, v104 := (*(*vf8)(unsafe.Add(p, 128))), (*(*vf8)(unsafe.Add(p, 160))), (*(*vf8)(unsafe.Add(q, 128))), (*(*vf8)(unsafe.Add(q, 160)))
+		v105, v106, v107, v108 := (*(*vf8)(unsafe.Add(p, 384))), (*(*vf8)(unsafe.Add(p, 416))), (*(*vf8)(unsafe.Add(q, 384))), (*(*vf8)(unsafe.Add(q, 416)))
+		v109, v110, v111 := v101.ConcatPermute128Scalars(0, 2, v105), v101.ConcatPermute128Scalars(1, 3, v105), v102.ConcatPermute128Scalars(0, 2, v106)
+		v112, v113, v114 := v102.ConcatPermute128Scalars(1, 3, v106), v103.ConcatPermute128Scalars(0, 2, v107), v103.ConcatPermute128Scalars(1, 3, v107)
+		v115, v116, v117 := v104.ConcatPermute128Scalars(0, 2, v108), v104.ConcatPermute128Scalars(1, 3, v108), v109.Add(v113)
+		v118, v119, v120, v121, v122, v123, v124 := v111.Add(v115), v109.Sub(v113), v111.Sub(v115), v110.Add(v114), v112.Add(v116), v110.Sub(v114), v112.Sub(v116)
+		v125, v126, v127, v128, v129, v130, v131 := v117.Add(v121), v118.Add(v122), v117.Sub(v121), v118.Sub(v122), v119.Add(v124), v119.Sub(v124), v120.Sub(v123)
+		v132, v133, v134 := v120.Add(v123), (*(*vf8)(unsafe.Add(constants, 4512))), (*(*vf8)(unsafe.Add(constants, 4544)))
+		v135, v136 := v131.Mul(v134), v134.Mul(v129)
+		v137, v138, v139 := v129.MulAddEvenSubOdd(v133, v135), v131.MulAddOddSubEven(v133, v136), (*(*vf8)(unsafe.Add(constants, 4576)))
+		v140 := (*(*vf8)(unsafe.Add(constants, 4608)))
+		v141, v142 := v128.Mul(v140), v140.Mul(v127)
+		v143, v144, v145 := v127.MulAddEvenSubOdd(v139, v141), v128.MulAddOddSubEven(v139, v142), (*(*vf8)(unsafe.Add(constants, 4640)))
+		v146 := (*(*vf8)(unsafe.Add(constants, 4672)))
+		v147, v148 := v132.Mul(v146), v146.Mul(v130)
+		v149, v150 := v130.MulAddEvenSubOdd(v145, v147), v132.MulAddOddSubEven(v145, v148)
+		(*(*vf8)(unsafe.Add(p, 128))), (*(*vf8)(unsafe.Add(p, 160))) = v125, v126
+		(*(*vf8)(unsafe.Add(p, 384))), (*(*vf8)(unsafe.Add(p, 416))) = v137, v138
+		(*(*vf8)(unsafe.Add(q, 128))), (*(*vf8)(unsafe.Add(q, 160))) = v143, v144
+		(*(*vf8)(unsafe.Add(q, 384))), (*(*vf8)(unsafe.Add(q, 416))) = v149, v150
+		v151, v152, v153, v154 := (*(*vf8)(unsafe.Add(p, 192))), (*(*vf8)(unsafe.Add(p, 224))), (*(*vf8)(unsafe.Add(q, 192))), (*(*vf8)(unsafe.Add(q, 224)))
+		v155, v156, v157, v158 := (*(*vf8)(unsafe.Add(p, 448))), (*(*vf8)(unsafe.Add(p, 480))), (*(*vf8)(unsafe.Add(q, 448))), (*(*vf8)(unsafe.Add(q, 480)))
+		v159, v160, v161 := v151.ConcatPermute128Scalars(0, 2, v155), v151.ConcatPermute128Scalars(1, 3, v155), v152.ConcatPermute128Scalars(0, 2, v156)
+		v162, v163, v164 := v152.ConcatPermute128Scalars(1, 3, v156), v153.ConcatPermute128Scalars(0, 2, v157), v153.ConcatPermute128Scalars(1, 3, v157)
+		v165, v166, v167 := v154.ConcatPermute128Scalars(0, 2, v158), v154.ConcatPermute128Scalars(1, 3, v158), v159.Add(v163)
+		v168, v169, v170, v171, v172, v173, v174 := v161.Add(v165), v159.Sub(v163), v161.Sub(v165), v160.Add(v164), v162.Add(v166), v160.Sub(v164), v162.Sub(v166)
+		v175, v176, v177, v178, v179, v180, v181 := v167.Add(v171), v168.Add(v172), v167.Sub(v171), v168.Sub(v172), v169.Add(v174), v169.Sub(v174), v170.Sub(v173)
+		v182, v183, v184 := v170.Add(v173), (*(*vf8)(unsafe.Add(constants, 4704))), (*(*vf8)(unsafe.Add(constants, 4736)))
+		v185, v186 := v181.Mul(v184), v184.Mul(v179)
+		v187, v188, v189 := v179.MulAddEvenSubOdd(v183, v185), v181.MulAddOddSubEven(v183, v186), (*(*vf8)(unsafe.Add(constants, 4768)))
+		v190 := (*(*vf8)(unsafe.Add(constants, 4800)))
+		v191, v192 := v178.Mul(v190), v190.Mul(v177)
+		v193, v194, v195 := v177.MulAddEvenSubOdd(v189, v191), v178.MulAddOddSubEven(v189, v192), (*(*vf8)(unsafe.Add(constants, 4832)))
+		v196 := (*(*vf8)(unsafe.Add(constants, 4864)))
+		v197, v198 := v182.Mul(v196), v196.Mul(v180)
+		v199, v200 := v180.MulAddEvenSubOdd(v195, v197), v182.MulAddOddSubEven(v195, v198)
+		(*(*vf8)(unsafe.Add(p, 192))), (*(*vf8)(unsafe.Add(p, 224))) = v175, v176
+		(*(*vf8)(unsafe.Add(p, 448))), (*(*vf8)(unsafe.Add(p, 480))) = v187, v188
+		(*(*vf8)(unsafe.Add(q, 192))), (*(*vf8)(unsafe.Add(q, 224))) = v193, v194
+		(*(*vf8)(unsafe.Add(q, 448))), (*(*vf8)(unsafe.Add(q, 480))) = v199, v200
+		v201, v202, v203, v204, v205 := (*(*vf8)(p)), (*(*vf8)(unsafe.Add(p, 32))), (*(*vf8)(unsafe.Add(p, 64))), (*(*vf8)(unsafe.Add(p, 96))), (*(*vf8)(unsafe.Add(p, 128)))
+		v206, v207, v208 := (*(*vf8)(unsafe.Add(p, 160))), (*(*vf8)(unsafe.Add(p, 192))), (*(*vf8)(unsafe.Add(p, 224)))
+		v209, v210 := v201.ToBits().InterleaveLoGrouped(v205.ToBits()).BitsToFloat32(), v201.ToBits().InterleaveHiGrouped(v205.ToBits()).BitsToFloat32()
+		v211, v212 := v202.ToBits().InterleaveLoGrouped(v206.ToBits()).BitsToFloat32(), v202.ToBits().InterleaveHiGrouped(v206.ToBits()).BitsToFloat32()
+		v213, v214 := v203.ToBits().InterleaveLoGrouped(v207.ToBits()).BitsToFloat32(), v203.ToBits().InterleaveHiGrouped(v207.ToBits()).BitsToFloat32()
+		v215, v216 := v204.ToBits().InterleaveLoGrouped(v208.ToBits()).BitsToFloat32(), v204.ToBits().InterleaveHiGrouped(v208.ToBits()).BitsToFloat32()
+		v217, v218 := v209.ToBits().InterleaveLoGrouped(v213.ToBits()).BitsToFloat32(), v209.ToBits().InterleaveHiGrouped(v213.ToBits()).BitsToFloat32()
+		v219, v220 := v211.ToBits().InterleaveLoGrouped(v215.ToBits()).BitsToFloat32(), v211.ToBits().InterleaveHiGrouped(v215.ToBits()).BitsToFloat32()
+		v221, v222 := v210.ToBits().InterleaveLoGrouped(v214.ToBits()).BitsToFloat32(), v210.ToBits().InterleaveHiGrouped(v214.ToBits()).BitsToFloat32()
+		v223, v224 := v212.ToBits().InterleaveLoGrouped(v216.ToBits()).BitsToFloat32(), v212.ToBits().InterleaveHiGrouped(v216.ToBits()).BitsToFloat32()
+		v225, v226, v227, v228, v229, v230, v231 := v217.Add(v221), v219.Add(v223), v217.Sub(v221), v219.Sub(v223), v218.Add(v222), v220.Add(v224), v218.Sub(v222)
+		v232, v233, v234, v235, v236 := v220.Sub(v224), v225.Add(v229), v226.Add(v230), v225.Sub(v229), v226.Sub(v230)
+		v237, v238, v239, v240, v241 := v227.Add(v232), v227.Sub(v232), v228.Sub(v231), v228.Add(v231), unsafe.Add(series[0], -back)
+		(*(*vf8)(v241)), (*(*vf8)(unsafe.Add(v241, 64))) = v233, v234
+		v242 := unsafe.Add(series[1], -back)
+		(*(*vf8)(v242)), (*(*vf8)(unsafe.Add(v242, 64))) = v237, v239
+		v243 := unsafe.Add(series[2], -back)
+		(*(*vf8)(v243)), (*(*vf8)(unsafe.Add(v243, 64))) = v235, v236
+		v244 := unsafe.Add(series[3], -back)
+		(*(*vf8)(v244)), (*(*vf8)(unsafe.Add(v244, 64))) = v238, v240
+		v245, v246, v247, v248 := (*(*vf8)(unsafe.Add(p, 256))), (*(*vf8)(unsafe.Add(p, 288))), (*(*vf8)(unsafe.Add(p, 320))), (*(*vf8)(unsafe.Add(p, 352)))
+		v249, v250, v251, v252 := (*(*vf8)(unsafe.Add(p, 384))), (*(*vf8)(unsafe.Add(p, 416))), (*(*vf8)(unsafe.Add(p, 448))), (*(*vf8)(unsafe.Add(p, 480)))
+		v253, v254 := v245.ToBits().InterleaveLoGrouped(v249.ToBits()).BitsToFloat32(), v245.ToBits().InterleaveHiGrouped(v249.ToBits()).BitsToFloat32()
+		v255, v256 := v246.ToBits().InterleaveLoGrouped(v250.ToBits()).BitsToFloat32(), v246.ToBits().InterleaveHiGrouped(v250.ToBits()).BitsToFloat32()
+		v257, v258 := v247.ToBits().InterleaveLoGrouped(v251.ToBits()).BitsToFloat32(), v247.ToBits().InterleaveHiGrouped(v251.ToBits()).BitsToFloat32()
+		v259, v260 := v248.ToBits().InterleaveLoGrouped(v252.ToBits()).BitsToFloat32(), v248.ToBits().InterleaveHiGrouped(v252.ToBits()).BitsToFloat32()
+		v261, v262 := v253.ToBits().InterleaveLoGrouped(v257.ToBits()).BitsToFloat32(), v253.ToBits().InterleaveHiGrouped(v257.ToBits()).BitsToFloat32()
+		v263, v264 := v255.ToBits().InterleaveLoGrouped(v259.ToBits()).BitsToFloat32(), v255.ToBits().InterleaveHiGrouped(v259.ToBits()).BitsToFloat32()
+		v265, v266 := v254.ToBits().InterleaveLoGrouped(v258.ToBits()).BitsToFloat32(), v254.ToBits().InterleaveHiGrouped(v258.ToBits()).BitsToFloat32()
+		v267, v268 := v256.ToBits().InterleaveLoGrouped(v260.ToBits()).BitsToFloat32(), v256.ToBits().InterleaveHiGrouped(v260.ToBits()).BitsToFloat32()
+		v269, v270, v271, v272, v273, v274, v275 := v261.Add(v265), v263.Add(v267), v261.Sub(v265), v263.Sub(v267), v262.Add(v266), v264.Add(v268), v262.Sub(v266)
+		v276, v277, v278, v279, v280 := v264.Sub(v268), v269.Add(v273), v270.Add(v274), v269.Sub(v273), v270.Sub(v274)
+		v281, v282, v283, v284, v285 := v271.Add(v276), v271.Sub(v276), v272.Sub(v275), v272.Add(v275), unsafe.Add(series[4], -back)
+		(*(*vf8)(v285)), (*(*vf8)(unsafe.Add(v285, 64))) = v277, v278
+		v286 := unsafe.Add(series[5], -back)
+		(*(*vf8)(v286)), (*(*vf8)(unsafe.Add(v286, 64))) = v281, v283
+		v287 := unsafe.Add(series[6], -back)
+		(*(*vf8)(v287)), (*(*vf8)(unsafe.Add(v287, 64))) = v279, v280
+		v288 := unsafe.Add(series[7], -back)
+		(*(*vf8)(v288)), (*(*vf8)(unsafe.Add(v288, 64))) = v282, v284
+		v289, v290, v291, v292, v293 := (*(*vf8)(q)), (*(*vf8)(unsafe.Add(q, 32))), (*(*vf8)(unsafe.Add(q, 64))), (*(*vf8)(unsafe.Add(q, 96))), (*(*vf8)(unsafe.Add(q, 128)))
+		v294, v295, v296 := (*(*vf8)(unsafe.Add(q, 160))), (*(*vf8)(unsafe.Add(q, 192))), (*(*vf8)(unsafe.Add(q, 224)))
+		v297, v298 := v289.ToBits().InterleaveLoGrouped(v293.ToBits()).BitsToFloat32(), v289.ToBits().InterleaveHiGrouped(v293.ToBits()).BitsToFloat32()
+		v299, v300 := v290.ToBits().InterleaveLoGrouped(v294.ToBits()).BitsToFloat32(), v290.ToBits().InterleaveHiGrouped(v294.ToBits()).BitsToFloat32()
+		v301, v302 := v291.ToBits().InterleaveLoGrouped(v295.ToBits()).BitsToFloat32(), v291.ToBits().InterleaveHiGrouped(v295.ToBits()).BitsToFloat32()
+		v303, v304 := v292.ToBits().InterleaveLoGrouped(v296.ToBits()).BitsToFloat32(), v292.ToBits().InterleaveHiGrouped(v296.ToBits()).BitsToFloat32()
+		v305, v306 := v297.ToBits().InterleaveLoGrouped(v301.ToBits()).BitsToFloat32(), v297.ToBits().InterleaveHiGrouped(v301.ToBits()).BitsToFloat32()
+		v307, v308 := v299.ToBits().InterleaveLoGrouped(v303.ToBits()).BitsToFloat32(), v299.ToBits().InterleaveHiGrouped(v303.ToBits()).BitsToFloat32()
+		v309, v310 := v298.ToBits().InterleaveLoGrouped(v302.ToBits()).BitsToFloat32(), v298.ToBits().InterleaveHiGrouped(v302.ToBits()).BitsToFloat32()
+		v311, v312 := v300.ToBits().InterleaveLoGrouped(v304.ToBits()).BitsToFloat32(), v300.ToBits().InterleaveHiGrouped(v304.ToBits()).BitsToFloat32()
+		v313, v314, v315, v316, v317, v318, v319 := v305.Add(v309), v307.Add(v311), v305.Sub(v309), v307.Sub(v311), v306.Add(v310), v308.Add(v312), v306.Sub(v310)
+		v320, v321, v322, v323, v324 := v308.Sub(v312), v313.Add(v317), v314.Add(v318), v313.Sub(v317), v314.Sub(v318)
+		v325, v326, v327, v328, v329 := v315.Add(v320), v315.Sub(v320), v316.Sub(v319), v316.Add(v319), unsafe.Add(series[8], -back)
+		(*(*vf8)(v329)), (*(*vf8)(unsafe.Add(v329, 64))) = v321, v322
+		v330 := unsafe.Add(series[9], -back)
+		(*(*vf8)(v330)), (*(*vf8)(unsafe.Add(v330, 64))) = v325, v327
+		v331 := unsafe.Add(series[10], -back)
+		(*(*vf8)(v331)), (*(*vf8)(unsafe.Add(v331, 64))) = v323, v324
+		v332 := unsafe.Add(series[11], -back)
+		(*(*vf8)(v332)), (*(*vf8)(unsafe.Add(v332, 64))) = v326, v328
+		v333, v334, v335, v336 := (*(*vf8)(unsafe.Add(q, 256))), (*(*vf8)(unsafe.Add(q, 288))), (*(*vf8)(unsafe.Add(q, 320))), (*(*vf8)(unsafe.Add(q, 352)))
+		v337, v338, v339, v340 := (*(*vf8)(unsafe.Add(q, 384))), (*(*vf8)(unsafe.Add(q, 416))), (*(*vf8)(unsafe.Add(q, 448))), (*(*vf8)(unsafe.Add(q, 480)))
+		v341, v342 := v333.ToBits().InterleaveLoGrouped(v337.ToBits()).BitsToFloat32(), v333.ToBits().InterleaveHiGrouped(v337.ToBits()).BitsToFloat32()
+		v343, v344 := v334.ToBits().InterleaveLoGrouped(v338.ToBits()).BitsToFloat32(), v334.ToBits().InterleaveHiGrouped(v338.ToBits()).BitsToFloat32()
+		v345, v346 := v335.ToBits().InterleaveLoGrouped(v339.ToBits()).BitsToFloat32(), v335.ToBits().InterleaveHiGrouped(v339.ToBits()).BitsToFloat32()
+		v347, v348 := v336.ToBits().InterleaveLoGrouped(v340.ToBits()).BitsToFloat32(), v336.ToBits().InterleaveHiGrouped(v340.ToBits()).BitsToFloat32()
+		v349, v350 := v341.ToBits().InterleaveLoGrouped(v345.ToBits()).BitsToFloat32(), v341.ToBits().InterleaveHiGrouped(v345.ToBits()).BitsToFloat32()
+		v351, v352 := v343.ToBits().InterleaveLoGrouped(v347.ToBits()).BitsToFloat32(), v343.ToBits().InterleaveHiGrouped(v347.ToBits()).BitsToFloat32()
+		v353, v354 := v342.ToBits().InterleaveLoGrouped(v346.ToBits()).BitsToFloat32(), v342.ToBits().InterleaveHiGrouped(v346.ToBits()).BitsToFloat32()
+		v355, v356 := v344.ToBits().InterleaveLoGrouped(v348.ToBits()).BitsToFloat32(), v344.ToBits().InterleaveHiGrouped(v348.ToBits()).BitsToFloat32()
+		v357, v358, v359, v360, v361, v362, v363 := v349.Add(v353), v351.Add(v355), v349.Sub(v353), v351.Sub(v355), v350.Add(v354), v352.Add(v356), v350.Sub(v354)
+		v364, v365, v366, v367, v368 := v352.Sub(v356), v357.Add(v361), v358.Add(v362), v357.Sub(v361), v358.Sub(v362)
+		v369, v370, v371, v372, v373 := v359.Add(v364), v359.Sub(v364), v360.Sub(v363), v360.Add(v363), unsafe.Add(series[12], -back)
+		(*(*vf8)(v373)), (*(*vf8)(unsafe.Add(v373, 64))) = v365, v366
+		v374 := unsafe.Add(series[13], -back)
+		(*(*vf8)(v374)), (*(*vf8)(unsafe.Add(v374, 64))) = v369, v371
+		v375 := unsafe.Add(series[14], -back)
+		(*(*vf8)(v375)), (*(*vf8)(unsafe.Add(v375, 64))) = v367, v368
+		v376 := unsafe.Add(series[15], -back)
+		(*(*vf8)(v376)), (*(*vf8)(unsafe.Add(v376, 64))) = v370, v372
 		p = unsafe.Add(p, 512)
+		q = unsafe.Add(q, 512)
 		back -= 32
 		back -= -back & 64
 	}
@@ -4603,86 +5106,174 @@ func scatterx8(p unsafe.Pointer, series []unsafe.Pointer) {
 
 //go:norace
 //go:nocheckptr
-func gatherx8(p unsafe.Pointer, series []unsafe.Pointer) {
+func gatherx8(p, q unsafe.Pointer, series []unsafe.Pointer) {
 	constants := constantsx8
-	_ = series[7]
+	_ = series[15]
 	for back := 0; back > -512; {
-		v1 := unsafe.Add(series[7], -back)
-		v2, v3, v4 := (*(*vf8)(v1)), (*(*vf8)(unsafe.Add(v1, 64))), unsafe.Add(series[6], -back)
-		v5, v6 := (*(*vf8)(v4)), (*(*vf8)(unsafe.Add(v4, 64)))
-		v7, v8, v9, v10 := v6.Add(v3), v5.Add(v2), v6.Sub(v3), v5.Sub(v2)
-		v11, v12 := v8.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v10), v8.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v10)
-		v13, v14 := v7.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v9), v7.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v9)
-		(*(*vf8)(unsafe.Add(p, 384))), (*(*vf8)(unsafe.Add(p, 416))) = v11, v13
-		v15 := unsafe.Add(series[5], -back)
-		v16, v17, v18 := (*(*vf8)(v15)), (*(*vf8)(unsafe.Add(v15, 64))), unsafe.Add(series[4], -back)
-		v19, v20 := (*(*vf8)(v18)), (*(*vf8)(unsafe.Add(v18, 64)))
-		v21, v22, v23, v24 := v20.Add(v17), v19.Add(v16), v20.Sub(v17), v19.Sub(v16)
-		v25, v26 := v22.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v24), v22.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v24)
-		v27, v28 := v21.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v23), v21.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v23)
-		(*(*vf8)(unsafe.Add(p, 256))), (*(*vf8)(unsafe.Add(p, 288))) = v25, v27
-		v29 := unsafe.Add(series[3], -back)
-		v30, v31, v32 := (*(*vf8)(v29)), (*(*vf8)(unsafe.Add(v29, 64))), unsafe.Add(series[2], -back)
-		v33, v34 := (*(*vf8)(v32)), (*(*vf8)(unsafe.Add(v32, 64)))
-		v35, v36, v37, v38 := v34.Add(v31), v33.Add(v30), v34.Sub(v31), v33.Sub(v30)
-		v39, v40 := v36.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v38), v36.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v38)
-		v41, v42 := v35.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v37), v35.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v37)
-		(*(*vf8)(unsafe.Add(p, 128))), (*(*vf8)(unsafe.Add(p, 160))) = v39, v41
-		v43 := unsafe.Add(series[1], -back)
-		v44, v45, v46 := (*(*vf8)(v43)), (*(*vf8)(unsafe.Add(v43, 64))), unsafe.Add(series[0], -back)
-		v47, v48 := (*(*vf8)(v46)), (*(*vf8)(unsafe.Add(v46, 64)))
-		v49, v50, v51, v52 := v48.Add(v45), v47.Add(v44), v48.Sub(v45), v47.Sub(v44)
-		v53, v54 := v50.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v52), v50.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v52)
-		v55, v56 := v49.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v51), v49.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v51)
-		(*(*vf8)(p)), (*(*vf8)(unsafe.Add(p, 32))) = v53, v55
-		v57, v58 := (*(*vf8)(unsafe.Add(constants, 1952))), (*(*vf8)(unsafe.Add(constants, 1984)))
-		v59, v60 := v12.Mul(v58), v58.Mul(v14)
-		v61, v62, v63 := v14.MulAddEvenSubOdd(v57, v59), v12.MulAddOddSubEven(v57, v60), (*(*vf8)(unsafe.Add(constants, 2016)))
-		v64 := (*(*vf8)(unsafe.Add(constants, 2048)))
-		v65, v66 := v26.Mul(v64), v64.Mul(v28)
-		v67, v68, v69 := v28.MulAddEvenSubOdd(v63, v65), v26.MulAddOddSubEven(v63, v66), (*(*vf8)(unsafe.Add(constants, 2080)))
-		v70 := (*(*vf8)(unsafe.Add(constants, 2112)))
-		v71, v72 := v40.Mul(v70), v70.Mul(v42)
-		v73, v74, v75, v76, v77, v78 := v42.MulAddEvenSubOdd(v69, v71), v40.MulAddOddSubEven(v69, v72), v56.Add(v67), v54.Add(v68), v56.Sub(v67), v54.Sub(v68)
-		v79, v80, v81, v82 := v73.Add(v61), v74.Add(v62), v73.Sub(v61), v74.Sub(v62)
-		v83, v84, v85, v86, v87, v88, v89, v90 := v75.Add(v79), v76.Add(v80), v75.Sub(v79), v76.Sub(v80), v77.Add(v82), v77.Sub(v82), v78.Sub(v81), v78.Add(v81)
-		v91, v92 := v86.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v90), v86.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v90)
-		v93, v94 := v85.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v88), v85.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v88)
-		v95, v96 := v84.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v89), v84.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v89)
-		v97, v98, v99 := v83.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v87), v83.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v87), v96.ConcatPermute128Scalars(0, 2, v92)
-		v100, v101, v102 := v96.ConcatPermute128Scalars(1, 3, v92), v98.ConcatPermute128Scalars(0, 2, v94), v98.ConcatPermute128Scalars(1, 3, v94)
-		v103, v104, v105 := v95.ConcatPermute128Scalars(0, 2, v91), v95.ConcatPermute128Scalars(1, 3, v91), v97.ConcatPermute128Scalars(0, 2, v93)
-		v106 := v97.ConcatPermute128Scalars(1, 3, v93)
-		(*(*vf8)(unsafe.Add(p, 448))), (*(*vf8)(unsafe.Add(p, 480))) = v100, v102
-		(*(*vf8)(unsafe.Add(p, 320))), (*(*vf8)(unsafe.Add(p, 352))) = v104, v106
-		(*(*vf8)(unsafe.Add(p, 192))), (*(*vf8)(unsafe.Add(p, 224))) = v99, v101
-		(*(*vf8)(unsafe.Add(p, 64))), (*(*vf8)(unsafe.Add(p, 96))) = v103, v105
-		v107, v108, v109, v110 := (*(*vf8)(unsafe.Add(p, 384))), (*(*vf8)(unsafe.Add(p, 416))), (*(*vf8)(unsafe.Add(p, 256))), (*(*vf8)(unsafe.Add(p, 288)))
-		v111, v112, v113, v114 := (*(*vf8)(unsafe.Add(p, 128))), (*(*vf8)(unsafe.Add(p, 160))), (*(*vf8)(p)), (*(*vf8)(unsafe.Add(p, 32)))
-		v115, v116 := (*(*vf8)(unsafe.Add(constants, 2144))), (*(*vf8)(unsafe.Add(constants, 2176)))
-		v117, v118 := v107.Mul(v116), v116.Mul(v108)
-		v119, v120, v121 := v108.MulAddEvenSubOdd(v115, v117), v107.MulAddOddSubEven(v115, v118), (*(*vf8)(unsafe.Add(constants, 2208)))
-		v122 := (*(*vf8)(unsafe.Add(constants, 2240)))
-		v123, v124 := v109.Mul(v122), v122.Mul(v110)
-		v125, v126, v127 := v110.MulAddEvenSubOdd(v121, v123), v109.MulAddOddSubEven(v121, v124), (*(*vf8)(unsafe.Add(constants, 2272)))
-		v128 := (*(*vf8)(unsafe.Add(constants, 2304)))
-		v129, v130 := v111.Mul(v128), v128.Mul(v112)
-		v131, v132, v133, v134, v135 := v112.MulAddEvenSubOdd(v127, v129), v111.MulAddOddSubEven(v127, v130), v114.Add(v125), v113.Add(v126), v114.Sub(v125)
-		v136, v137, v138, v139, v140 := v113.Sub(v126), v131.Add(v119), v132.Add(v120), v131.Sub(v119), v132.Sub(v120)
-		v141, v142, v143, v144, v145, v146, v147 := v133.Add(v137), v134.Add(v138), v133.Sub(v137), v134.Sub(v138), v135.Add(v140), v135.Sub(v140), v136.Sub(v139)
-		v148 := v136.Add(v139)
-		v149, v150 := v144.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v148), v144.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v148)
-		v151, v152 := v143.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v146), v143.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v146)
-		v153, v154 := v142.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v147), v142.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v147)
-		v155, v156 := v141.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v145), v141.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v145)
-		v157, v158, v159 := v154.ConcatPermute128Scalars(0, 2, v150), v154.ConcatPermute128Scalars(1, 3, v150), v156.ConcatPermute128Scalars(0, 2, v152)
-		v160, v161, v162 := v156.ConcatPermute128Scalars(1, 3, v152), v153.ConcatPermute128Scalars(0, 2, v149), v153.ConcatPermute128Scalars(1, 3, v149)
-		v163, v164 := v155.ConcatPermute128Scalars(0, 2, v151), v155.ConcatPermute128Scalars(1, 3, v151)
-		(*(*vf8)(unsafe.Add(p, 384))), (*(*vf8)(unsafe.Add(p, 416))) = v158, v160
-		(*(*vf8)(unsafe.Add(p, 256))), (*(*vf8)(unsafe.Add(p, 288))) = v162, v164
-		(*(*vf8)(unsafe.Add(p, 128))), (*(*vf8)(unsafe.Add(p, 160))) = v157, v159
-		(*(*vf8)(p)), (*(*vf8)(unsafe.Add(p, 32))) = v161, v163
+		v1 := unsafe.Add(series[15], -back)
+		v2, v3, v4 := (*(*vf8)(v1)), (*(*vf8)(unsafe.Add(v1, 64))), unsafe.Add(series[14], -back)
+		v5, v6, v7 := (*(*vf8)(v4)), (*(*vf8)(unsafe.Add(v4, 64))), unsafe.Add(series[13], -back)
+		v8, v9, v10 := (*(*vf8)(v7)), (*(*vf8)(unsafe.Add(v7, 64))), unsafe.Add(series[12], -back)
+		v11, v12 := (*(*vf8)(v10)), (*(*vf8)(unsafe.Add(v10, 64)))
+		v13, v14, v15, v16, v17, v18, v19, v20 := v12.Add(v6), v11.Add(v5), v12.Sub(v6), v11.Sub(v5), v9.Add(v3), v8.Add(v2), v9.Sub(v3), v8.Sub(v2)
+		v21, v22, v23, v24, v25, v26, v27, v28 := v13.Add(v17), v14.Add(v18), v13.Sub(v17), v14.Sub(v18), v15.Add(v20), v15.Sub(v20), v16.Sub(v19), v16.Add(v19)
+		v29, v30 := v24.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v28), v24.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v28)
+		v31, v32 := v23.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v26), v23.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v26)
+		v33, v34 := v22.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v27), v22.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v27)
+		v35, v36 := v21.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v25), v21.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v25)
+		v37, v38 := v34.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v30), v34.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v30)
+		v39, v40 := v36.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v32), v36.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v32)
+		v41, v42 := v33.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v29), v33.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v29)
+		v43, v44 := v35.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v31), v35.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v31)
+		(*(*vf8)(unsafe.Add(q, 448))), (*(*vf8)(unsafe.Add(q, 480))) = v38, v40
+		(*(*vf8)(unsafe.Add(q, 384))), (*(*vf8)(unsafe.Add(q, 416))) = v42, v44
+		(*(*vf8)(unsafe.Add(q, 320))), (*(*vf8)(unsafe.Add(q, 352))) = v37, v39
+		(*(*vf8)(unsafe.Add(q, 256))), (*(*vf8)(unsafe.Add(q, 288))) = v41, v43
+		v45 := unsafe.Add(series[11], -back)
+		v46, v47, v48 := (*(*vf8)(v45)), (*(*vf8)(unsafe.Add(v45, 64))), unsafe.Add(series[10], -back)
+		v49, v50, v51 := (*(*vf8)(v48)), (*(*vf8)(unsafe.Add(v48, 64))), unsafe.Add(series[9], -back)
+		v52, v53, v54 := (*(*vf8)(v51)), (*(*vf8)(unsafe.Add(v51, 64))), unsafe.Add(series[8], -back)
+		v55, v56 := (*(*vf8)(v54)), (*(*vf8)(unsafe.Add(v54, 64)))
+		v57, v58, v59, v60, v61, v62, v63, v64 := v56.Add(v50), v55.Add(v49), v56.Sub(v50), v55.Sub(v49), v53.Add(v47), v52.Add(v46), v53.Sub(v47), v52.Sub(v46)
+		v65, v66, v67, v68, v69, v70, v71, v72 := v57.Add(v61), v58.Add(v62), v57.Sub(v61), v58.Sub(v62), v59.Add(v64), v59.Sub(v64), v60.Sub(v63), v60.Add(v63)
+		v73, v74 := v68.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v72), v68.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v72)
+		v75, v76 := v67.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v70), v67.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v70)
+		v77, v78 := v66.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v71), v66.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v71)
+		v79, v80 := v65.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v69), v65.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v69)
+		v81, v82 := v78.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v74), v78.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v74)
+		v83, v84 := v80.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v76), v80.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v76)
+		v85, v86 := v77.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v73), v77.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v73)
+		v87, v88 := v79.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v75), v79.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v75)
+		(*(*vf8)(unsafe.Add(q, 192))), (*(*vf8)(unsafe.Add(q, 224))) = v82, v84
+		(*(*vf8)(unsafe.Add(q, 128))), (*(*vf8)(unsafe.Add(q, 160))) = v86, v88
+		(*(*vf8)(unsafe.Add(q, 64))), (*(*vf8)(unsafe.Add(q, 96))) = v81, v83
+		(*(*vf8)(q)), (*(*vf8)(unsafe.Add(q, 32))) = v85, v87
+		v89 := unsafe.Add(series[7], -back)
+		v90, v91, v92 := (*(*vf8)(v89)), (*(*vf8)(unsafe.Add(v89, 64))), unsafe.Add(series[6], -back)
+		v93, v94, v95 := (*(*vf8)(v92)), (*(*vf8)(unsafe.Add(v92, 64))), unsafe.Add(series[5], -back)
+		v96, v97, v98 := (*(*vf8)(v95)), (*(*vf8)(unsafe.Add(v95, 64))), unsafe.Add(series[4], -back)
+		v99, v100 := (*(*vf8)(v98)), (*(*vf8)(unsafe.Add(v98, 64)))
+		v101, v102, v103, v104, v105, v106, v107 := v100.Add(v94), v99.Add(v93), v100.Sub(v94), v99.Sub(v93), v97.Add(v91), v96.Add(v90), v97.Sub(v91)
+		v108, v109, v110, v111, v112 := v96.Sub(v90), v101.Add(v105), v102.Add(v106), v101.Sub(v105), v102.Sub(v106)
+		v113, v114, v115, v116 := v103.Add(v108), v103.Sub(v108), v104.Sub(v107), v104.Add(v107)
+		v117, v118 := v112.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v116), v112.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v116)
+		v119, v120 := v111.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v114), v111.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v114)
+		v121, v122 := v110.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v115), v110.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v115)
+		v123, v124 := v109.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v113), v109.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v113)
+		v125, v126 := v122.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v118), v122.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v118)
+		v127, v128 := v124.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v120), v124.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v120)
+		v129, v130 := v121.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v117), v121.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v117)
+		v131, v132 := v123.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v119), v123.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v119)
+		(*(*vf8)(unsafe.Add(p, 448))), (*(*vf8)(unsafe.Add(p, 480))) = v126, v128
+		(*(*vf8)(unsafe.Add(p, 384))), (*(*vf8)(unsafe.Add(p, 416))) = v130, v132
+		(*(*vf8)(unsafe.Add(p, 320))), (*(*vf8)(unsafe.Add(p, 352))) = v125, v127
+		(*(*vf8)(unsafe.Add(p, 256))), (*(*vf8)(unsafe.Add(p, 288))) = v129, v131
+		v133 := unsafe.Add(series[3], -back)
+		v134, v135, v136 := (*(*vf8)(v133)), (*(*vf8)(unsafe.Add(v133, 64))), unsafe.Add(series[2], -back)
+		v137, v138, v139 := (*(*vf8)(v136)), (*(*vf8)(unsafe.Add(v136, 64))), unsafe.Add(series[1], -back)
+		v140, v141, v142 := (*(*vf8)(v139)), (*(*vf8)(unsafe.Add(v139, 64))), unsafe.Add(series[0], -back)
+		v143, v144 := (*(*vf8)(v142)), (*(*vf8)(unsafe.Add(v142, 64)))
+		v145, v146, v147, v148, v149, v150, v151 := v144.Add(v138), v143.Add(v137), v144.Sub(v138), v143.Sub(v137), v141.Add(v135), v140.Add(v134), v141.Sub(v135)
+		v152, v153, v154, v155, v156 := v140.Sub(v134), v145.Add(v149), v146.Add(v150), v145.Sub(v149), v146.Sub(v150)
+		v157, v158, v159, v160 := v147.Add(v152), v147.Sub(v152), v148.Sub(v151), v148.Add(v151)
+		v161, v162 := v156.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v160), v156.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v160)
+		v163, v164 := v155.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v158), v155.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v158)
+		v165, v166 := v154.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v159), v154.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v159)
+		v167, v168 := v153.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v157), v153.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v157)
+		v169, v170 := v166.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v162), v166.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v162)
+		v171, v172 := v168.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v164), v168.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v164)
+		v173, v174 := v165.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v161), v165.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v161)
+		v175, v176 := v167.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v163), v167.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v163)
+		(*(*vf8)(unsafe.Add(p, 192))), (*(*vf8)(unsafe.Add(p, 224))) = v170, v172
+		(*(*vf8)(unsafe.Add(p, 128))), (*(*vf8)(unsafe.Add(p, 160))) = v174, v176
+		(*(*vf8)(unsafe.Add(p, 64))), (*(*vf8)(unsafe.Add(p, 96))) = v169, v171
+		(*(*vf8)(p)), (*(*vf8)(unsafe.Add(p, 32))) = v173, v175
+		v177, v178, v179, v180 := (*(*vf8)(unsafe.Add(q, 448))), (*(*vf8)(unsafe.Add(q, 480))), (*(*vf8)(unsafe.Add(q, 192))), (*(*vf8)(unsafe.Add(q, 224)))
+		v181, v182, v183, v184 := (*(*vf8)(unsafe.Add(p, 448))), (*(*vf8)(unsafe.Add(p, 480))), (*(*vf8)(unsafe.Add(p, 192))), (*(*vf8)(unsafe.Add(p, 224)))
+		v185, v186 := (*(*vf8)(unsafe.Add(constants, 4896))), (*(*vf8)(unsafe.Add(constants, 4928)))
+		v187, v188 := v177.Mul(v186), v186.Mul(v178)
+		v189, v190, v191 := v178.MulAddEvenSubOdd(v185, v187), v177.MulAddOddSubEven(v185, v188), (*(*vf8)(unsafe.Add(constants, 4960)))
+		v192 := (*(*vf8)(unsafe.Add(constants, 4992)))
+		v193, v194 := v179.Mul(v192), v192.Mul(v180)
+		v195, v196, v197 := v180.MulAddEvenSubOdd(v191, v193), v179.MulAddOddSubEven(v191, v194), (*(*vf8)(unsafe.Add(constants, 5024)))
+		v198 := (*(*vf8)(unsafe.Add(constants, 5056)))
+		v199, v200 := v181.Mul(v198), v198.Mul(v182)
+		v201, v202, v203, v204, v205 := v182.MulAddEvenSubOdd(v197, v199), v181.MulAddOddSubEven(v197, v200), v184.Add(v195), v183.Add(v196), v184.Sub(v195)
+		v206, v207, v208, v209, v210 := v183.Sub(v196), v201.Add(v189), v202.Add(v190), v201.Sub(v189), v202.Sub(v190)
+		v211, v212, v213, v214, v215, v216, v217 := v203.Add(v207), v204.Add(v208), v203.Sub(v207), v204.Sub(v208), v205.Add(v210), v205.Sub(v210), v206.Sub(v209)
+		v218 := v206.Add(v209)
+		v219, v220, v221 := v214.ConcatPermute128Scalars(0, 2, v218), v214.ConcatPermute128Scalars(1, 3, v218), v213.ConcatPermute128Scalars(0, 2, v216)
+		v222, v223, v224 := v213.ConcatPermute128Scalars(1, 3, v216), v212.ConcatPermute128Scalars(0, 2, v217), v212.ConcatPermute128Scalars(1, 3, v217)
+		v225, v226 := v211.ConcatPermute128Scalars(0, 2, v215), v211.ConcatPermute128Scalars(1, 3, v215)
+		(*(*vf8)(unsafe.Add(q, 448))), (*(*vf8)(unsafe.Add(q, 480))) = v220, v222
+		(*(*vf8)(unsafe.Add(p, 448))), (*(*vf8)(unsafe.Add(p, 480))) = v224, v226
+		(*(*vf8)(unsafe.Add(q, 192))), (*(*vf8)(unsafe.Add(q, 224))) = v219, v221
+		(*(*vf8)(unsafe.Add(p, 192))), (*(*vf8)(unsafe.Add(p, 224))) = v223, v225
+		v227, v228, v229, v230 := (*(*vf8)(unsafe.Add(q, 384))), (*(*vf8)(unsafe.Add(q, 416))), (*(*vf8)(unsafe.Add(q, 128))), (*(*vf8)(unsafe.Add(q, 160)))
+		v231, v232, v233, v234 := (*(*vf8)(unsafe.Add(p, 384))), (*(*vf8)(unsafe.Add(p, 416))), (*(*vf8)(unsafe.Add(p, 128))), (*(*vf8)(unsafe.Add(p, 160)))
+		v235, v236 := (*(*vf8)(unsafe.Add(constants, 5088))), (*(*vf8)(unsafe.Add(constants, 5120)))
+		v237, v238 := v227.Mul(v236), v236.Mul(v228)
+		v239, v240, v241 := v228.MulAddEvenSubOdd(v235, v237), v227.MulAddOddSubEven(v235, v238), (*(*vf8)(unsafe.Add(constants, 5152)))
+		v242 := (*(*vf8)(unsafe.Add(constants, 5184)))
+		v243, v244 := v229.Mul(v242), v242.Mul(v230)
+		v245, v246, v247 := v230.MulAddEvenSubOdd(v241, v243), v229.MulAddOddSubEven(v241, v244), (*(*vf8)(unsafe.Add(constants, 5216)))
+		v248 := (*(*vf8)(unsafe.Add(constants, 5248)))
+		v249, v250 := v231.Mul(v248), v248.Mul(v232)
+		v251, v252, v253, v254, v255 := v232.MulAddEvenSubOdd(v247, v249), v231.MulAddOddSubEven(v247, v250), v234.Add(v245), v233.Add(v246), v234.Sub(v245)
+		v256, v257, v258, v259, v260 := v233.Sub(v246), v251.Add(v239), v252.Add(v240), v251.Sub(v239), v252.Sub(v240)
+		v261, v262, v263, v264, v265, v266, v267 := v253.Add(v257), v254.Add(v258), v253.Sub(v257), v254.Sub(v258), v255.Add(v260), v255.Sub(v260), v256.Sub(v259)
+		v268 := v256.Add(v259)
+		v269, v270, v271 := v264.ConcatPermute128Scalars(0, 2, v268), v264.ConcatPermute128Scalars(1, 3, v268), v263.ConcatPermute128Scalars(0, 2, v266)
+		v272, v273, v274 := v263.ConcatPermute128Scalars(1, 3, v266), v262.ConcatPermute128Scalars(0, 2, v267), v262.ConcatPermute128Scalars(1, 3, v267)
+		v275, v276 := v261.ConcatPermute128Scalars(0, 2, v265), v261.ConcatPermute128Scalars(1, 3, v265)
+		(*(*vf8)(unsafe.Add(q, 384))), (*(*vf8)(unsafe.Add(q, 416))) = v270, v272
+		(*(*vf8)(unsafe.Add(p, 384))), (*(*vf8)(unsafe.Add(p, 416))) = v274, v276
+		(*(*vf8)(unsafe.Add(q, 128))), (*(*vf8)(unsafe.Add(q, 160))) = v269, v271
+		(*(*vf8)(unsafe.Add(p, 128))), (*(*vf8)(unsafe.Add(p, 160))) = v273, v275
+		v277, v278, v279, v280 := (*(*vf8)(unsafe.Add(q, 320))), (*(*vf8)(unsafe.Add(q, 352))), (*(*vf8)(unsafe.Add(q, 64))), (*(*vf8)(unsafe.Add(q, 96)))
+		v281, v282, v283, v284 := (*(*vf8)(unsafe.Add(p, 320))), (*(*vf8)(unsafe.Add(p, 352))), (*(*vf8)(unsafe.Add(p, 64))), (*(*vf8)(unsafe.Add(p, 96)))
+		v285, v286 := (*(*vf8)(unsafe.Add(constants, 5280))), (*(*vf8)(unsafe.Add(constants, 5312)))
+		v287, v288 := v277.Mul(v286), v286.Mul(v278)
+		v289, v290, v291 := v278.MulAddEvenSubOdd(v285, v287), v277.MulAddOddSubEven(v285, v288), (*(*vf8)(unsafe.Add(constants, 5344)))
+		v292 := (*(*vf8)(unsafe.Add(constants, 5376)))
+		v293, v294 := v279.Mul(v292), v292.Mul(v280)
+		v295, v296, v297 := v280.MulAddEvenSubOdd(v291, v293), v279.MulAddOddSubEven(v291, v294), (*(*vf8)(unsafe.Add(constants, 5408)))
+		v298 := (*(*vf8)(unsafe.Add(constants, 5440)))
+		v299, v300 := v281.Mul(v298), v298.Mul(v282)
+		v301, v302, v303, v304, v305 := v282.MulAddEvenSubOdd(v297, v299), v281.MulAddOddSubEven(v297, v300), v284.Add(v295), v283.Add(v296), v284.Sub(v295)
+		v306, v307, v308, v309, v310 := v283.Sub(v296), v301.Add(v289), v302.Add(v290), v301.Sub(v289), v302.Sub(v290)
+		v311, v312, v313, v314, v315, v316, v317 := v303.Add(v307), v304.Add(v308), v303.Sub(v307), v304.Sub(v308), v305.Add(v310), v305.Sub(v310), v306.Sub(v309)
+		v318 := v306.Add(v309)
+		v319, v320, v321 := v314.ConcatPermute128Scalars(0, 2, v318), v314.ConcatPermute128Scalars(1, 3, v318), v313.ConcatPermute128Scalars(0, 2, v316)
+		v322, v323, v324 := v313.ConcatPermute128Scalars(1, 3, v316), v312.ConcatPermute128Scalars(0, 2, v317), v312.ConcatPermute128Scalars(1, 3, v317)
+		v325, v326 := v311.ConcatPermute128Scalars(0, 2, v315), v311.ConcatPermute128Scalars(1, 3, v315)
+		(*(*vf8)(unsafe.Add(q, 320))), (*(*vf8)(unsafe.Add(q, 352))) = v320, v322
+		(*(*vf8)(unsafe.Add(p, 320))), (*(*vf8)(unsafe.Add(p, 352))) = v324, v326
+		(*(*vf8)(unsafe.Add(q, 64))), (*(*vf8)(unsafe.Add(q, 96))) = v319, v321
+		(*(*vf8)(unsafe.Add(p, 64))), (*(*vf8)(unsafe.Add(p, 96))) = v323, v325
+		v327, v328, v329, v330 := (*(*vf8)(unsafe.Add(q, 256))), (*(*vf8)(unsafe.Add(q, 288))), (*(*vf8)(q)), (*(*vf8)(unsafe.Add(q, 32)))
+		v331, v332, v333, v334 := (*(*vf8)(unsafe.Add(p, 256))), (*(*vf8)(unsafe.Add(p, 288))), (*(*vf8)(p)), (*(*vf8)(unsafe.Add(p, 32)))
+		v335, v336 := (*(*vf8)(unsafe.Add(constants, 5472))), (*(*vf8)(unsafe.Add(constants, 5504)))
+		v337, v338 := v327.Mul(v336), v336.Mul(v328)
+		v339, v340, v341 := v328.MulAddEvenSubOdd(v335, v337), v327.MulAddOddSubEven(v335, v338), (*(*vf8)(unsafe.Add(constants, 5536)))
+		v342 := (*(*vf8)(unsafe.Add(constants, 5568)))
+		v343, v344 := v329.Mul(v342), v342.Mul(v330)
+		v345, v346, v347 := v330.MulAddEvenSubOdd(v341, v343), v329.MulAddOddSubEven(v341, v344), (*(*vf8)(unsafe.Add(constants, 5600)))
+		v348 := (*(*vf8)(unsafe.Add(constants, 5632)))
+		v349, v350 := v331.Mul(v348), v348.Mul(v332)
+		v351, v352, v353, v354, v355 := v332.MulAddEvenSubOdd(v347, v349), v331.MulAddOddSubEven(v347, v350), v334.Add(v345), v333.Add(v346), v334.Sub(v345)
+		v356, v357, v358, v359, v360 := v333.Sub(v346), v351.Add(v339), v352.Add(v340), v351.Sub(v339), v352.Sub(v340)
+		v361, v362, v363, v364, v365, v366, v367 := v353.Add(v357), v354.Add(v358), v353.Sub(v357), v354.Sub(v358), v355.Add(v360), v355.Sub(v360), v356.Sub(v359)
+		v368 := v356.Add(v359)
+		v369, v370, v371 := v364.ConcatPermute128Scalars(0, 2, v368), v364.ConcatPermute128Scalars(1, 3, v368), v363.ConcatPermute128Scalars(0, 2, v366)
+		v372, v373, v374 := v363.ConcatPermute128Scalars(1, 3, v366), v362.ConcatPermute128Scalars(0, 2, v367), v362.ConcatPermute128Scalars(1, 3, v367)
+		v375, v376 := v361.ConcatPermute128Scalars(0, 2, v365), v361.ConcatPermute128Scalars(1, 3, v365)
+		(*(*vf8)(unsafe.Add(q, 256))), (*(*vf8)(unsafe.Add(q, 288))) = v370, v372
+		(*(*vf8)(unsafe.Add(p, 256))), (*(*vf8)(unsafe.Add(p, 288))) = v374, v376
+		(*(*vf8)(q)), (*(*vf8)(unsafe.Add(q, 32))) = v369, v371
+		(*(*vf8)(p)), (*(*vf8)(unsafe.Add(p, 32))) = v373, v375
 		p = unsafe.Add(p, 512)
+		q = unsafe.Add(q, 512)
 		back -= 32
 		back -= -back & 64
 	}
@@ -4694,10 +5285,10 @@ func gatherx8(p unsafe.Pointer, series []unsafe.Pointer) {
 func unpackInt8x8(dst, src unsafe.Pointer, stride, n int) {
 	constants := constantsx8
 	for ; n > 0; n-- {
-		v1, v2 := vu8{}.SetLo(*(*archsimd.Uint32x4)(unsafe.Add(src, 0))), *(*vu8)(unsafe.Add(constants, 2336))
-		v3, v4 := v1.Permute(v2), *(*vu8)(unsafe.Add(constants, 2368))
+		v1, v2 := vu8{}.SetLo(*(*archsimd.Uint32x4)(unsafe.Add(src, 0))), *(*vu8)(unsafe.Add(constants, 5664))
+		v3, v4 := v1.Permute(v2), *(*vu8)(unsafe.Add(constants, 5696))
 		v5 := v3.ShiftLeft(v4)
-		v6, v7 := v5.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), *(*vu8)(unsafe.Add(constants, 2400))
+		v6, v7 := v5.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), *(*vu8)(unsafe.Add(constants, 5728))
 		v8 := v3.ShiftLeft(v7)
 		v9 := v8.BitsToInt32().ShiftAllRight(24).ConvertToFloat32()
 		(*(*vf8)(dst)), (*(*vf8)(unsafe.Add(dst, 32))) = v6, v9
@@ -5033,8 +5624,8 @@ func foldChannelsx8(dst, x, g, w unsafe.Pointer) {
 			v179 := *(*vf8)(unsafe.Add(constants, 256))
 			v180, v181 := v174.Mul(v179), *(*vf8)(unsafe.Add(constants, 288))
 			v182, v183 := v173.Mul(v181), v173.MulAdd(v179, v180)
-			v184, v185 := v174.MulAdd(v179, v182), *(*vf8)(unsafe.Add(constants, 1376))
-			v186, v187 := v176.Mul(v185), *(*vf8)(unsafe.Add(constants, 2432))
+			v184, v185 := v174.MulAdd(v179, v182), *(*vf8)(unsafe.Add(constants, 3936))
+			v186, v187 := v176.Mul(v185), *(*vf8)(unsafe.Add(constants, 5760))
 			v188, v189, v190 := v175.Mul(v187), v178.Mul(v179), v177.Mul(v181)
 			v191, v192, v193, v194, v195, v196 := v177.MulAdd(v181, v189), v178.MulAdd(v181, v190), v171.Add(v186), v172.Add(v188), v171.Sub(v186), v172.Sub(v188)
 			v197, v198, v199, v200 := v183.Add(v191), v184.Add(v192), v183.Sub(v191), v184.Sub(v192)
@@ -5346,8 +5937,8 @@ func foldChannelsRealx8(dst, x, g, w unsafe.Pointer) {
 			v189 := *(*vf8)(unsafe.Add(constants, 256))
 			v190, v191 := v184.Mul(v189), *(*vf8)(unsafe.Add(constants, 288))
 			v192, v193 := v183.Mul(v191), v183.MulAdd(v189, v190)
-			v194, v195 := v184.MulAdd(v189, v192), *(*vf8)(unsafe.Add(constants, 1376))
-			v196, v197 := v186.Mul(v195), *(*vf8)(unsafe.Add(constants, 2432))
+			v194, v195 := v184.MulAdd(v189, v192), *(*vf8)(unsafe.Add(constants, 3936))
+			v196, v197 := v186.Mul(v195), *(*vf8)(unsafe.Add(constants, 5760))
 			v198, v199, v200 := v185.Mul(v197), v188.Mul(v189), v187.Mul(v191)
 			v201, v202, v203, v204, v205, v206 := v187.MulAdd(v191, v199), v188.MulAdd(v191, v200), v181.Add(v196), v182.Add(v198), v181.Sub(v196), v182.Sub(v198)
 			v207, v208, v209, v210 := v193.Add(v201), v194.Add(v202), v193.Sub(v201), v194.Sub(v202)
@@ -6109,18 +6700,58 @@ var constantsx8 = unsafe.Pointer(&fft.AlignedCopy([]uint32{
 	0xbf0f1bbd, 0xbf0f1bbd, 0xbf0f1bbd, 0xbf0f1bbd, 0xbf0f1bbd, 0xbf0f1bbd, 0xbf0f1bbd, 0xbf0f1bbd, 0x3f737871, 0x3f737871, 0x3f737871, 0x3f737871, 0x3f737871, 0x3f737871, 0x3f737871, 0x3f737871,
 	0x3f167918, 0x3f167918, 0x3f167918, 0x3f167918, 0x3f167918, 0x3f167918, 0x3f167918, 0x3f167918, 0xbf737871, 0xbf737871, 0xbf737871, 0xbf737871, 0xbf737871, 0xbf737871, 0xbf737871, 0xbf737871,
 	0x3f3504f3, 0x3f3504f3, 0x3f3504f3, 0x3f3504f3, 0x3f3504f3, 0x3f3504f3, 0x3f3504f3, 0x3f3504f3, 0xbf3504f3, 0xbf3504f3, 0xbf3504f3, 0xbf3504f3, 0xbf3504f3, 0xbf3504f3, 0xbf3504f3, 0xbf3504f3,
+	0x3f800000, 0x3f7fb10f, 0x3f7ec46d, 0x3f7d3aac, 0x3f7b14be, 0x3f7853f8, 0x3f74fa0b, 0x3f710908, 0x80000000, 0x3d48fb30, 0xbdc8bd36, 0x3e164083, 0xbe47c5c2, 0x3e78cfcc, 0xbe94a031, 0x3eac7cd4,
+	0x3f800000, 0x3f7ec46d, 0x3f7b14be, 0x3f74fa0b, 0x3f6c835e, 0x3f61c598, 0x3f54db31, 0x3f45e403, 0x80000000, 0x3dc8bd36, 0xbe47c5c2, 0x3e94a031, 0xbec3ef15, 0x3ef15aea, 0xbf0e39da, 0x3f226799,
+	0x3f800000, 0x3f7d3aac, 0x3f74fa0b, 0x3f676bd8, 0x3f54db31, 0x3f3daef9, 0x3f226799, 0x3f039c3d, 0x80000000, 0x3e164083, 0xbe94a031, 0x3edae880, 0xbf0e39da, 0x3f2beb4a, 0xbf45e403, 0x3f5b941a,
 	0x3f800000, 0x3f7b14be, 0x3f6c835e, 0x3f54db31, 0x3f3504f3, 0x3f0e39da, 0x3ec3ef15, 0x3e47c5c2, 0x80000000, 0x3e47c5c2, 0xbec3ef15, 0x3f0e39da, 0xbf3504f3, 0x3f54db31, 0xbf6c835e, 0x3f7b14be,
-	0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15, 0x248d3132, 0xbec3ef15, 0xbf3504f3, 0xbf6c835e, 0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e, 0xbf800000, 0x3f6c835e, 0xbf3504f3, 0x3ec3ef15,
-	0x3f800000, 0x3f54db31, 0x3ec3ef15, 0xbe47c5c2, 0xbf3504f3, 0xbf7b14be, 0xbf6c835e, 0xbf0e39da, 0x80000000, 0x3f0e39da, 0xbf6c835e, 0x3f7b14be, 0xbf3504f3, 0x3e47c5c2, 0x3ec3ef15, 0xbf54db31,
-	0x3f800000, 0x3f800000, 0x3f3504f3, 0x3f3504f3, 0x3f800000, 0x3f800000, 0x3f3504f3, 0x3f3504f3, 0x80000000, 0x0, 0xbf3504f3, 0x3f3504f3, 0x80000000, 0x0, 0xbf3504f3, 0x3f3504f3,
-	0x3f800000, 0x3f800000, 0x248d3132, 0x248d3132, 0x3f800000, 0x3f800000, 0x248d3132, 0x248d3132, 0x80000000, 0x0, 0xbf800000, 0x3f800000, 0x80000000, 0x0, 0xbf800000, 0x3f800000,
-	0x3f800000, 0x3f800000, 0xbf3504f3, 0xbf3504f3, 0x3f800000, 0x3f800000, 0xbf3504f3, 0xbf3504f3, 0x80000000, 0x0, 0xbf3504f3, 0x3f3504f3, 0x80000000, 0x0, 0xbf3504f3, 0x3f3504f3,
-	0x3f800000, 0x3f800000, 0xbf3504f3, 0xbf3504f3, 0x3f800000, 0x3f800000, 0xbf3504f3, 0xbf3504f3, 0x80000000, 0x0, 0xbf3504f3, 0x3f3504f3, 0x80000000, 0x0, 0xbf3504f3, 0x3f3504f3,
-	0x3f800000, 0x3f800000, 0x248d3132, 0x248d3132, 0x3f800000, 0x3f800000, 0x248d3132, 0x248d3132, 0x80000000, 0x0, 0xbf800000, 0x3f800000, 0x80000000, 0x0, 0xbf800000, 0x3f800000,
-	0x3f800000, 0x3f800000, 0x3f3504f3, 0x3f3504f3, 0x3f800000, 0x3f800000, 0x3f3504f3, 0x3f3504f3, 0x80000000, 0x0, 0xbf3504f3, 0x3f3504f3, 0x80000000, 0x0, 0xbf3504f3, 0x3f3504f3,
-	0x3f800000, 0x3f54db31, 0x3ec3ef15, 0xbe47c5c2, 0xbf3504f3, 0xbf7b14be, 0xbf6c835e, 0xbf0e39da, 0x80000000, 0x3f0e39da, 0xbf6c835e, 0x3f7b14be, 0xbf3504f3, 0x3e47c5c2, 0x3ec3ef15, 0xbf54db31,
-	0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15, 0x248d3132, 0xbec3ef15, 0xbf3504f3, 0xbf6c835e, 0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e, 0xbf800000, 0x3f6c835e, 0xbf3504f3, 0x3ec3ef15,
+	0x3f800000, 0x3f7853f8, 0x3f61c598, 0x3f3daef9, 0x3f0e39da, 0x3eac7cd4, 0x3dc8bd36, 0xbe164083, 0x80000000, 0x3e78cfcc, 0xbef15aea, 0x3f2beb4a, 0xbf54db31, 0x3f710908, 0xbf7ec46d, 0x3f7d3aac,
+	0x3f800000, 0x3f74fa0b, 0x3f54db31, 0x3f226799, 0x3ec3ef15, 0x3dc8bd36, 0xbe47c5c2, 0xbef15aea, 0x80000000, 0x3e94a031, 0xbf0e39da, 0x3f45e403, 0xbf6c835e, 0x3f7ec46d, 0xbf7b14be, 0x3f61c598,
+	0x3f800000, 0x3f710908, 0x3f45e403, 0x3f039c3d, 0x3e47c5c2, 0xbe164083, 0xbef15aea, 0xbf3daef9, 0x80000000, 0x3eac7cd4, 0xbf226799, 0x3f5b941a, 0xbf7b14be, 0x3f7d3aac, 0xbf61c598, 0x3f2beb4a,
+	0x3f6c835e, 0x3f676bd8, 0x3f61c598, 0x3f5b941a, 0x3f54db31, 0x3f4d9f02, 0x3f45e403, 0x3f3daef9, 0xbec3ef15, 0x3edae880, 0xbef15aea, 0x3f039c3d, 0xbf0e39da, 0x3f187fc0, 0xbf226799, 0x3f2beb4a,
+	0x3f3504f3, 0x3f226799, 0x3f0e39da, 0x3ef15aea, 0x3ec3ef15, 0x3e94a031, 0x3e47c5c2, 0x3dc8bd36, 0xbf3504f3, 0x3f45e403, 0xbf54db31, 0x3f61c598, 0xbf6c835e, 0x3f74fa0b, 0xbf7b14be, 0x3f7ec46d,
+	0x3ec3ef15, 0x3e78cfcc, 0x3dc8bd36, 0xbd48fb30, 0xbe47c5c2, 0xbeac7cd4, 0xbef15aea, 0xbf187fc0, 0xbf6c835e, 0x3f7853f8, 0xbf7ec46d, 0x3f7fb10f, 0xbf7b14be, 0x3f710908, 0xbf61c598, 0x3f4d9f02,
+	0x248d3132, 0xbe47c5c2, 0xbec3ef15, 0xbf0e39da, 0xbf3504f3, 0xbf54db31, 0xbf6c835e, 0xbf7b14be, 0xbf800000, 0x3f7b14be, 0xbf6c835e, 0x3f54db31, 0xbf3504f3, 0x3f0e39da, 0xbec3ef15, 0x3e47c5c2,
+	0xbec3ef15, 0xbf187fc0, 0xbf45e403, 0xbf676bd8, 0xbf7b14be, 0xbf7fb10f, 0xbf74fa0b, 0xbf5b941a, 0xbf6c835e, 0x3f4d9f02, 0xbf226799, 0x3edae880, 0xbe47c5c2, 0xbd48fb30, 0x3e94a031, 0xbf039c3d,
+	0xbf3504f3, 0xbf61c598, 0xbf7b14be, 0xbf7ec46d, 0xbf6c835e, 0xbf45e403, 0xbf0e39da, 0xbe94a031, 0xbf3504f3, 0x3ef15aea, 0xbe47c5c2, 0xbdc8bd36, 0x3ec3ef15, 0xbf226799, 0x3f54db31, 0xbf74fa0b,
+	0xbf6c835e, 0xbf7fb10f, 0xbf74fa0b, 0xbf4d9f02, 0xbf0e39da, 0xbe78cfcc, 0x3dc8bd36, 0x3edae880, 0xbec3ef15, 0x3d48fb30, 0x3e94a031, 0xbf187fc0, 0x3f54db31, 0xbf7853f8, 0x3f7ec46d, 0xbf676bd8,
+	0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15, 0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15, 0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e, 0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e,
+	0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3, 0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3, 0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3, 0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3,
+	0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e, 0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e, 0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15, 0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15,
+	0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e, 0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e, 0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15, 0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15,
+	0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3, 0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3, 0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3, 0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3,
+	0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15, 0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15, 0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e, 0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e,
+	0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15, 0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15, 0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e, 0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e,
+	0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3, 0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3, 0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3, 0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3,
+	0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e, 0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e, 0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15, 0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15,
+	0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e, 0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e, 0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15, 0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15,
+	0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3, 0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3, 0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3, 0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3,
+	0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15, 0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15, 0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e, 0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e,
+	0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15, 0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15, 0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e, 0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e,
+	0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3, 0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3, 0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3, 0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3,
+	0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e, 0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e, 0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15, 0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15,
+	0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e, 0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e, 0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15, 0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15,
+	0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3, 0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3, 0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3, 0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3,
+	0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15, 0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15, 0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e, 0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e,
+	0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15, 0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15, 0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e, 0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e,
+	0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3, 0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3, 0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3, 0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3,
+	0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e, 0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e, 0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15, 0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15,
+	0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e, 0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e, 0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15, 0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15,
+	0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3, 0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3, 0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3, 0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3,
+	0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15, 0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15, 0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e, 0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e,
+	0x3f800000, 0x3f710908, 0x3f45e403, 0x3f039c3d, 0x3e47c5c2, 0xbe164083, 0xbef15aea, 0xbf3daef9, 0x80000000, 0x3eac7cd4, 0xbf226799, 0x3f5b941a, 0xbf7b14be, 0x3f7d3aac, 0xbf61c598, 0x3f2beb4a,
+	0x3f800000, 0x3f74fa0b, 0x3f54db31, 0x3f226799, 0x3ec3ef15, 0x3dc8bd36, 0xbe47c5c2, 0xbef15aea, 0x80000000, 0x3e94a031, 0xbf0e39da, 0x3f45e403, 0xbf6c835e, 0x3f7ec46d, 0xbf7b14be, 0x3f61c598,
+	0x3f800000, 0x3f7853f8, 0x3f61c598, 0x3f3daef9, 0x3f0e39da, 0x3eac7cd4, 0x3dc8bd36, 0xbe164083, 0x80000000, 0x3e78cfcc, 0xbef15aea, 0x3f2beb4a, 0xbf54db31, 0x3f710908, 0xbf7ec46d, 0x3f7d3aac,
 	0x3f800000, 0x3f7b14be, 0x3f6c835e, 0x3f54db31, 0x3f3504f3, 0x3f0e39da, 0x3ec3ef15, 0x3e47c5c2, 0x80000000, 0x3e47c5c2, 0xbec3ef15, 0x3f0e39da, 0xbf3504f3, 0x3f54db31, 0xbf6c835e, 0x3f7b14be,
+	0x3f800000, 0x3f7d3aac, 0x3f74fa0b, 0x3f676bd8, 0x3f54db31, 0x3f3daef9, 0x3f226799, 0x3f039c3d, 0x80000000, 0x3e164083, 0xbe94a031, 0x3edae880, 0xbf0e39da, 0x3f2beb4a, 0xbf45e403, 0x3f5b941a,
+	0x3f800000, 0x3f7ec46d, 0x3f7b14be, 0x3f74fa0b, 0x3f6c835e, 0x3f61c598, 0x3f54db31, 0x3f45e403, 0x80000000, 0x3dc8bd36, 0xbe47c5c2, 0x3e94a031, 0xbec3ef15, 0x3ef15aea, 0xbf0e39da, 0x3f226799,
+	0x3f800000, 0x3f7fb10f, 0x3f7ec46d, 0x3f7d3aac, 0x3f7b14be, 0x3f7853f8, 0x3f74fa0b, 0x3f710908, 0x80000000, 0x3d48fb30, 0xbdc8bd36, 0x3e164083, 0xbe47c5c2, 0x3e78cfcc, 0xbe94a031, 0x3eac7cd4,
+	0xbf6c835e, 0xbf7fb10f, 0xbf74fa0b, 0xbf4d9f02, 0xbf0e39da, 0xbe78cfcc, 0x3dc8bd36, 0x3edae880, 0xbec3ef15, 0x3d48fb30, 0x3e94a031, 0xbf187fc0, 0x3f54db31, 0xbf7853f8, 0x3f7ec46d, 0xbf676bd8,
+	0xbf3504f3, 0xbf61c598, 0xbf7b14be, 0xbf7ec46d, 0xbf6c835e, 0xbf45e403, 0xbf0e39da, 0xbe94a031, 0xbf3504f3, 0x3ef15aea, 0xbe47c5c2, 0xbdc8bd36, 0x3ec3ef15, 0xbf226799, 0x3f54db31, 0xbf74fa0b,
+	0xbec3ef15, 0xbf187fc0, 0xbf45e403, 0xbf676bd8, 0xbf7b14be, 0xbf7fb10f, 0xbf74fa0b, 0xbf5b941a, 0xbf6c835e, 0x3f4d9f02, 0xbf226799, 0x3edae880, 0xbe47c5c2, 0xbd48fb30, 0x3e94a031, 0xbf039c3d,
+	0x248d3132, 0xbe47c5c2, 0xbec3ef15, 0xbf0e39da, 0xbf3504f3, 0xbf54db31, 0xbf6c835e, 0xbf7b14be, 0xbf800000, 0x3f7b14be, 0xbf6c835e, 0x3f54db31, 0xbf3504f3, 0x3f0e39da, 0xbec3ef15, 0x3e47c5c2,
+	0x3ec3ef15, 0x3e78cfcc, 0x3dc8bd36, 0xbd48fb30, 0xbe47c5c2, 0xbeac7cd4, 0xbef15aea, 0xbf187fc0, 0xbf6c835e, 0x3f7853f8, 0xbf7ec46d, 0x3f7fb10f, 0xbf7b14be, 0x3f710908, 0xbf61c598, 0x3f4d9f02,
+	0x3f3504f3, 0x3f226799, 0x3f0e39da, 0x3ef15aea, 0x3ec3ef15, 0x3e94a031, 0x3e47c5c2, 0x3dc8bd36, 0xbf3504f3, 0x3f45e403, 0xbf54db31, 0x3f61c598, 0xbf6c835e, 0x3f74fa0b, 0xbf7b14be, 0x3f7ec46d,
+	0x3f6c835e, 0x3f676bd8, 0x3f61c598, 0x3f5b941a, 0x3f54db31, 0x3f4d9f02, 0x3f45e403, 0x3f3daef9, 0xbec3ef15, 0x3edae880, 0xbef15aea, 0x3f039c3d, 0xbf0e39da, 0x3f187fc0, 0xbf226799, 0x3f2beb4a,
 	0x30000000, 0x30000000, 0x30000000, 0x30000000, 0x30000000, 0x30000000, 0x30000000, 0x30000000, 0x30000000, 0xb0000000, 0x30000000, 0xb0000000, 0x30000000, 0xb0000000, 0x30000000, 0xb0000000,
 	0x40000000, 0x40000000, 0x40000000, 0x40000000, 0x40000000, 0x40000000, 0x40000000, 0x40000000, 0x80000000, 0x80000000, 0x80000000, 0x80000000, 0x80000000, 0x80000000, 0x80000000, 0x80000000,
 	0xb7c605a8, 0xb7c605a8, 0xb7c605a8, 0xb7c605a8, 0xb7c605a8, 0xb7c605a8, 0xb7c605a8, 0xb7c605a8, 0x3a706def, 0x3a706def, 0x3a706def, 0x3a706def, 0x3a706def, 0x3a706def, 0x3a706def, 0x3a706def,
@@ -6128,19 +6759,31 @@ var constantsx8 = unsafe.Pointer(&fft.AlignedCopy([]uint32{
 	0xbf9de9e6, 0xbf9de9e6, 0xbf9de9e6, 0xbf9de9e6, 0xbf9de9e6, 0xbf9de9e6, 0xbf9de9e6, 0xbf9de9e6, 0x3f800000, 0x3f800000, 0x3f800000, 0x3f800000, 0x3f800000, 0x3f800000, 0x3f800000, 0x3f800000,
 	0x391daa0a, 0x391daa0a, 0x391daa0a, 0x391daa0a, 0x391daa0a, 0x391daa0a, 0x391daa0a, 0x391daa0a, 0xbb990fdb, 0xbb990fdb, 0xbb990fdb, 0xbb990fdb, 0xbb990fdb, 0xbb990fdb, 0xbb990fdb, 0xbb990fdb,
 	0x3da33331, 0x3da33331, 0x3da33331, 0x3da33331, 0x3da33331, 0x3da33331, 0x3da33331, 0x3da33331, 0xbf255dd5, 0xbf255dd5, 0xbf255dd5, 0xbf255dd5, 0xbf255dd5, 0xbf255dd5, 0xbf255dd5, 0xbf255dd5,
-	0x3fc90fda, 0x3fc90fda, 0x3fc90fda, 0x3fc90fda, 0x3fc90fda, 0x3fc90fda, 0x3fc90fda, 0x3fc90fda, 0x3f800000, 0x3f800000, 0x3f3504f3, 0x3f3504f3, 0x3f800000, 0x3f800000, 0x3f3504f3, 0x3f3504f3,
-	0x80000000, 0x0, 0xbf3504f3, 0x3f3504f3, 0x80000000, 0x0, 0xbf3504f3, 0x3f3504f3, 0x3f800000, 0x3f800000, 0x248d3132, 0x248d3132, 0x3f800000, 0x3f800000, 0x248d3132, 0x248d3132,
-	0x80000000, 0x0, 0xbf800000, 0x3f800000, 0x80000000, 0x0, 0xbf800000, 0x3f800000, 0x3f800000, 0x3f800000, 0xbf3504f3, 0xbf3504f3, 0x3f800000, 0x3f800000, 0xbf3504f3, 0xbf3504f3,
-	0x80000000, 0x0, 0xbf3504f3, 0x3f3504f3, 0x80000000, 0x0, 0xbf3504f3, 0x3f3504f3, 0x3f800000, 0x3f800000, 0x3f3504f3, 0x3f3504f3, 0x3f800000, 0x3f800000, 0x3f3504f3, 0x3f3504f3,
-	0x80000000, 0x0, 0xbf3504f3, 0x3f3504f3, 0x80000000, 0x0, 0xbf3504f3, 0x3f3504f3, 0x3f800000, 0x3f800000, 0x248d3132, 0x248d3132, 0x3f800000, 0x3f800000, 0x248d3132, 0x248d3132,
-	0x80000000, 0x0, 0xbf800000, 0x3f800000, 0x80000000, 0x0, 0xbf800000, 0x3f800000, 0x3f800000, 0x3f800000, 0xbf3504f3, 0xbf3504f3, 0x3f800000, 0x3f800000, 0xbf3504f3, 0xbf3504f3,
-	0x80000000, 0x0, 0xbf3504f3, 0x3f3504f3, 0x80000000, 0x0, 0xbf3504f3, 0x3f3504f3, 0x3f800000, 0x3f800000, 0xbf3504f3, 0xbf3504f3, 0x3f800000, 0x3f800000, 0xbf3504f3, 0xbf3504f3,
-	0x80000000, 0x0, 0xbf3504f3, 0x3f3504f3, 0x80000000, 0x0, 0xbf3504f3, 0x3f3504f3, 0x3f800000, 0x3f800000, 0x248d3132, 0x248d3132, 0x3f800000, 0x3f800000, 0x248d3132, 0x248d3132,
-	0x80000000, 0x0, 0xbf800000, 0x3f800000, 0x80000000, 0x0, 0xbf800000, 0x3f800000, 0x3f800000, 0x3f800000, 0x3f3504f3, 0x3f3504f3, 0x3f800000, 0x3f800000, 0x3f3504f3, 0x3f3504f3,
-	0x80000000, 0x0, 0xbf3504f3, 0x3f3504f3, 0x80000000, 0x0, 0xbf3504f3, 0x3f3504f3, 0x3f800000, 0x3f800000, 0xbf3504f3, 0xbf3504f3, 0x3f800000, 0x3f800000, 0xbf3504f3, 0xbf3504f3,
-	0x80000000, 0x0, 0xbf3504f3, 0x3f3504f3, 0x80000000, 0x0, 0xbf3504f3, 0x3f3504f3, 0x3f800000, 0x3f800000, 0x248d3132, 0x248d3132, 0x3f800000, 0x3f800000, 0x248d3132, 0x248d3132,
-	0x80000000, 0x0, 0xbf800000, 0x3f800000, 0x80000000, 0x0, 0xbf800000, 0x3f800000, 0x3f800000, 0x3f800000, 0x3f3504f3, 0x3f3504f3, 0x3f800000, 0x3f800000, 0x3f3504f3, 0x3f3504f3,
-	0x80000000, 0x0, 0xbf3504f3, 0x3f3504f3, 0x80000000, 0x0, 0xbf3504f3, 0x3f3504f3, 0x0, 0x0, 0x1, 0x1, 0x2, 0x2, 0x3, 0x3,
+	0x3fc90fda, 0x3fc90fda, 0x3fc90fda, 0x3fc90fda, 0x3fc90fda, 0x3fc90fda, 0x3fc90fda, 0x3fc90fda, 0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15, 0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15,
+	0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e, 0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e, 0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3, 0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3,
+	0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3, 0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3, 0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e, 0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e,
+	0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15, 0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15, 0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15, 0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15,
+	0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e, 0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e, 0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3, 0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3,
+	0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3, 0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3, 0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e, 0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e,
+	0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15, 0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15, 0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15, 0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15,
+	0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e, 0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e, 0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3, 0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3,
+	0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3, 0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3, 0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e, 0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e,
+	0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15, 0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15, 0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15, 0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15,
+	0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e, 0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e, 0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3, 0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3,
+	0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3, 0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3, 0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e, 0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e,
+	0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15, 0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15, 0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e, 0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e,
+	0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15, 0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15, 0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3, 0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3,
+	0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3, 0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3, 0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15, 0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15,
+	0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e, 0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e, 0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e, 0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e,
+	0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15, 0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15, 0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3, 0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3,
+	0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3, 0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3, 0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15, 0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15,
+	0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e, 0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e, 0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e, 0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e,
+	0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15, 0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15, 0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3, 0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3,
+	0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3, 0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3, 0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15, 0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15,
+	0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e, 0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e, 0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e, 0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e,
+	0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15, 0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15, 0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3, 0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3,
+	0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3, 0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3, 0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15, 0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15,
+	0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e, 0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e, 0x0, 0x0, 0x1, 0x1, 0x2, 0x2, 0x3, 0x3,
 	0x18, 0x8, 0x18, 0x8, 0x18, 0x8, 0x18, 0x8, 0x10, 0x0, 0x10, 0x0, 0x10, 0x0, 0x10, 0x0,
 	0xbf800000, 0xbf800000, 0xbf800000, 0xbf800000, 0xbf800000, 0xbf800000, 0xbf800000, 0xbf800000,
 })[0])

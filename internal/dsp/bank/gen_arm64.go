@@ -110,12 +110,12 @@ func chirpByDivision(h, f, gains unsafe.Pointer, n int, c *[7]float64) {
 	chirpByDivisionx4(h, f, gains, n, c)
 }
 
-func scatter(p unsafe.Pointer, series []unsafe.Pointer) {
-	scatterx4(p, series)
+func scatter(p, q unsafe.Pointer, series []unsafe.Pointer) {
+	scatterx4(p, q, series)
 }
 
-func gather(p unsafe.Pointer, series []unsafe.Pointer) {
-	gatherx4(p, series)
+func gather(p, q unsafe.Pointer, series []unsafe.Pointer) {
+	gatherx4(p, q, series)
 }
 
 func unpackInt8(dst, src unsafe.Pointer, stride, n int) {
@@ -1277,7 +1277,7 @@ var turnBinsx4 = []int{0, 1, 2, 3}
 
 //go:norace
 //go:nocheckptr
-func scatterx4(p unsafe.Pointer, series []unsafe.Pointer) {
+func scatterx4(p, q unsafe.Pointer, series []unsafe.Pointer) {
 	_ = series[3]
 	for back := 0; back > -512; {
 		v1, v2, v3, v4, v5 := (*(*vf4)(p)), (*(*vf4)(unsafe.Add(p, 16))), (*(*vf4)(unsafe.Add(p, 32))), (*(*vf4)(unsafe.Add(p, 48))), (*(*vf4)(unsafe.Add(p, 64)))
@@ -1308,7 +1308,7 @@ func scatterx4(p unsafe.Pointer, series []unsafe.Pointer) {
 
 //go:norace
 //go:nocheckptr
-func gatherx4(p unsafe.Pointer, series []unsafe.Pointer) {
+func gatherx4(p, q unsafe.Pointer, series []unsafe.Pointer) {
 	_ = series[3]
 	for back := 0; back > -512; {
 		v1 := unsafe.Add(series[3], -back)

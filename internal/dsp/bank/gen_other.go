@@ -108,12 +108,12 @@ func chirpByDivision(h, f, gains unsafe.Pointer, n int, c *[7]float64) {
 	chirpByDivisionx1(h, f, gains, n, c)
 }
 
-func scatter(p unsafe.Pointer, series []unsafe.Pointer) {
-	scatterx1(p, series)
+func scatter(p, q unsafe.Pointer, series []unsafe.Pointer) {
+	scatterx1(p, q, series)
 }
 
-func gather(p unsafe.Pointer, series []unsafe.Pointer) {
-	gatherx1(p, series)
+func gather(p, q unsafe.Pointer, series []unsafe.Pointer) {
+	gatherx1(p, q, series)
 }
 
 func unpackInt8(dst, src unsafe.Pointer, stride, n int) {

@@ -1137,7 +1137,7 @@ var turnBinsx1 = []int{0}
 
 //go:norace
 //go:nocheckptr
-func scatterx1(p unsafe.Pointer, series []unsafe.Pointer) {
+func scatterx1(p, q unsafe.Pointer, series []unsafe.Pointer) {
 	_ = series[0]
 	for back := 0; back > -512; {
 		v1, v2, v3 := (*(*vf1)(p)), (*(*vf1)(unsafe.Add(p, 4))), unsafe.Add(series[0], -back)
@@ -1150,7 +1150,7 @@ func scatterx1(p unsafe.Pointer, series []unsafe.Pointer) {
 
 //go:norace
 //go:nocheckptr
-func gatherx1(p unsafe.Pointer, series []unsafe.Pointer) {
+func gatherx1(p, q unsafe.Pointer, series []unsafe.Pointer) {
 	_ = series[0]
 	for back := 0; back > -512; {
 		v1 := unsafe.Add(series[0], -back)

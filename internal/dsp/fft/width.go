@@ -1,13 +1,23 @@
 package fft
 
-import "unsafe"
+import (
+	"strings"
+	"unsafe"
+)
 
 // Width returns the number of float32s in the vectors that kernels use: 16, 8, 4 or 1.
 func Width() int { return vectorBits / 32 }
 
-// Kernels names the vector instructions in use.
+// Kernels names the arithmetic in use, as a family and then any width. Kernels of one name give the same bits.
+// Those of one family differ only in sums across the lanes of a vector, which no transform has.
 func Kernels() string {
-	return map[int]string{32: "scalar", 128: "NEON", 256: "AVX (256-bit)", 512: "AVX-512"}[vectorBits]
+	return map[int]string{32: "scalar", 128: "NEON", 256: "x86 256-bit", 512: "x86 512-bit"}[vectorBits]
+}
+
+// Family returns the first part of a name that Kernels gave.
+func Family(kernels string) string {
+	family, _, _ := strings.Cut(kernels, " ")
+	return family
 }
 
 // Factor returns what to store in a lane for a kernel to multiply by w, with emit's TimesFactor.

@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/method/fine"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/method/subbands"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/method/transpose"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/packed"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/proof"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/view"
@@ -58,6 +59,13 @@ func (m *Method) Program(r *recipe.Recipe, shape flow.Shape) (flow.Program, erro
 		}
 		return detect.CountingCleared(proof.WithAmplitudes(view.Silenced(program, r), r), r), nil
 	})
+}
+
+// AnyWidth reports whether all the kernels of one fft.Family give a recipe's results the same bits. That holds unless
+// power is summed: to detect it, to find interference, or to choose how to narrow a band or to code a block.
+func AnyWidth(r *recipe.Recipe) bool {
+	return r.Search == nil && r.Results[0].Detection == nil && r.Zap == nil &&
+		(r.View == nil || r.View.Narrowing == nil) && r.Args.Form() == packed.Default
 }
 
 // newSubbands picks between the programs for voltages and for finer channels.

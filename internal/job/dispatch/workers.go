@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/fft"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
 	"github.com/kestrel-ridge/chirpdb/internal/job/schedule"
@@ -109,7 +110,7 @@ func (r *Run) welcome(node int, reply worker.Joined) error {
 		return nil
 	}
 	// Twins agree only if all that leads to them was rounded alike.
-	if kernels := r.config.Plan.Kernels; kernels != "" && reply.Load.Kernels != kernels {
+	if kernels := r.config.Plan.Kernels; kernels != "" && kernels != reply.Load.Kernels && kernels != fft.Family(reply.Load.Kernels) {
 		r.shunned[node], r.unlike = true, true
 		return nil
 	}

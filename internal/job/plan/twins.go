@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/fft"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/method"
 )
@@ -42,20 +43,29 @@ func (s *Planner) copyings(stages []flow.Stage) []bool {
 	return []bool{false, true}
 }
 
+// kernels returns as much of the name of a node's kernels as decides the job's bits.
+func (s *Planner) kernels(node int) string {
+	name := s.request.Nodes[node].Kernels
+	if s.request.AnyWidth {
+		return fft.Family(name)
+	}
+	return name
+}
+
 // roundAlike reports whether nine nodes in ten have the same kernels. Different ones
 // make different bytes, so a job with twins leaves the rest out.
 func (s *Planner) roundAlike() bool {
 	counts, most := map[string]int{}, 0
 	for i := range s.request.Nodes {
-		counts[s.request.Nodes[i].Kernels]++
-		most = max(most, counts[s.request.Nodes[i].Kernels])
+		counts[s.kernels(i)]++
+		most = max(most, counts[s.kernels(i)])
 	}
 	return 10*most >= 9*len(s.request.Nodes)
 }
 
 // alike returns the commonest kernels of some nodes, and the ids of those not known to have others.
 func (s *Planner) alike(ids []int) (kernels string, _ []int) {
-	of := func(id int) string { return s.request.Nodes[s.index[id]].Kernels }
+	of := func(id int) string { return s.kernels(s.index[id]) }
 	counts := map[string]int{}
 	for _, id := range ids {
 		if k := of(id); k != "" {

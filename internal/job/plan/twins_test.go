@@ -36,6 +36,21 @@ func TestTheSecondCopyIsComputedOnlyWhereThatPays(t *testing.T) {
 	}
 }
 
+func TestBothX86WidthsComputeTwinsOfJobsThatTheyRoundAlike(t *testing.T) {
+	for anyWidth, want := range map[bool]string{true: Computed, false: Sent} {
+		r := evenJob.on(machines(16), Blocks)
+		r.AnyWidth = anyWidth
+		for i := range r.Nodes {
+			r.Nodes[i].Rates = load.Rates{Compute: 0.44, Handle: 4.4e8, Wire: 1.8e8, Read: 1e9, Write: 1e9}
+			r.Nodes[i].Kernels = []string{"x86 512-bit", "x86 256-bit"}[i%2]
+		}
+		c, e, err := best(r)
+		if err != nil || e.SecondCopy != want || anyWidth && (c.Kernels != "x86" || len(c.Nodes) != 16) {
+			t.Errorf("want %s, got %v, %q on %v\n%s", want, err, c.Kernels, c.Nodes, e.Text())
+		}
+	}
+}
+
 func TestTheSecondCopyIsComputedOnlyIfTwinsCanPartByRack(t *testing.T) {
 	for _, c := range []struct {
 		inFirstRack, width int

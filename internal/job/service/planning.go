@@ -10,6 +10,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/method"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/weight"
 	"github.com/kestrel-ridge/chirpdb/internal/job/admit"
 	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
@@ -44,6 +45,7 @@ func (s *Service) planRequest(ctx context.Context, r *record, problem *worker.Pr
 		},
 	}
 	ask.Checkpoints, ask.Shared = r.Request.Checkpoint > 0, problem.Recipe.SharedBytes()
+	ask.AnyWidth = method.AnyWidth(problem.Recipe)
 	ask.Fixed = version.MayRebalance(r.Caller, problem.Inputs[0].Signal, false) != nil
 	if admitter, ok := s.Members.Leader(admission); ok && s.reachable(admitter) {
 		s.Picture.Copy(ctx, admitter)

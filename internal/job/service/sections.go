@@ -38,8 +38,8 @@ const mostSections = 1 << 12
 // A driver surveys its checkpoints every surveyEvery, or less often if that takes more than one part in surveyShare of the time.
 const surveyEvery, surveyShare = 5 * time.Second, 20
 
-// checkpointFormat is raised when checkpoints change within a release.
-const checkpointFormat = 3
+// checkpointFormat is raised when checkpoints, or the bits that kernels give, change within a release.
+const checkpointFormat = 4
 
 // checkpoint is what one section leaves.
 type checkpoint struct {

@@ -15,26 +15,31 @@ const wantWidth = "FFT_TEST_WIDTH"
 
 // OtherWidths runs the package's tests again with each narrower x86 width, in child processes,
 // since the width is fixed when a process starts. It leaves out those that match skip, unless that is empty.
-func OtherWidths(t *testing.T, skip string) { eachNarrower(t, os.Args[0], "-test.skip", skip) }
+func OtherWidths(t *testing.T, skip string) { eachNarrower(t, 1, os.Args[0], "-test.skip", skip) }
 
-func eachNarrower(t *testing.T, command ...string) {
+func eachNarrower(t *testing.T, least int, command ...string) {
 	if inChild(t) {
 		return
 	}
 	for width, debug := range map[int]string{8: "cpu.avx512f=off", 1: "cpu.fma=off"} {
-		if width < fft.Width() && fft.Width() >= 8 {
+		if least <= width && width < fft.Width() && fft.Width() >= 8 {
 			t.Run(debug, func(t *testing.T) { rerun(t, width, debug, command...) })
 		}
 	}
 }
 
 // SameInOtherWidths runs the calling test again with each narrower x86 width, and fails unless it comes to the same text.
-func SameInOtherWidths(t *testing.T, text string) {
+func SameInOtherWidths(t *testing.T, text string) { sameFrom(t, 1, text) }
+
+// SameAt256Bits is SameInOtherWidths without the scalar kernels.
+func SameAt256Bits(t *testing.T, text string) { sameFrom(t, 8, text) }
+
+func sameFrom(t *testing.T, least int, text string) {
 	const wantText = "FFT_TEST_TEXT"
 	if want := os.Getenv(wantText); want != "" && want != text {
 		t.Errorf("%d lanes give\n%s\nand more give\n%s", fft.Width(), text, want)
 	}
-	eachNarrower(t, "env", wantText+"="+text, os.Args[0], "-test.run", "^"+t.Name()+"$")
+	eachNarrower(t, least, "env", wantText+"="+text, os.Args[0], "-test.run", "^"+t.Name()+"$")
 }
 
 // OlderProcessors is OtherWidths under an emulator, which refuses any instruction that the processor lacks.
