@@ -1,7 +1,6 @@
 package rpc
 
 import (
-	"context"
 	"encoding/json"
 	"errors"
 	"net/http"
@@ -79,20 +78,18 @@ func (to *peer) overdue() map[string]*call {
 
 // findAstray ends with errAstray those of some calls that the peer has now twice disowned.
 func (to *peer) findAstray(calls map[string]*call) {
-	ctx, cancel := context.WithTimeout(to.from.closing, to.from.silence())
-	defer cancel()
 	query := url.Values{}
 	for id := range calls {
 		query.Add("id", id)
 	}
-	response, err := to.send(ctx, to.transport, "", http.MethodGet, astrayPath+"?"+query.Encode(), Body{})
-	if err != nil {
-		return
-	}
-	defer response.Body.Close()
 	var disowned []string
-	if httperr.Read(response) != nil || json.NewDecoder(response.Body).Decode(&disowned) != nil {
-		return
+	read := func(response *http.Response) {
+		if httperr.Read(response) != nil || json.NewDecoder(response.Body).Decode(&disowned) != nil {
+			disowned = nil
+		}
+	}
+	if path := astrayPath + "?" + query.Encode(); !to.probe(to.line, to.from.timeouts().Tick, path, read) {
+		to.probe(to.spare, to.from.silence(), path, read)
 	}
 	var lost []*call
 	for _, id := range disowned {

@@ -119,6 +119,8 @@ func (p *Peers) connect(ctx context.Context, addr string, to *peer) (net.Conn, e
 	if err != nil {
 		return nil, err
 	}
+	to.shaking.Store(s)
+	defer to.shaking.CompareAndSwap(s, nil)
 	c := newConn(tls.Client(s, p.id.Client(trust.NodeName(to.node))), s)
 	c.dialled = true
 	if err := c.tls.HandshakeContext(ctx); err != nil {

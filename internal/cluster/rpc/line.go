@@ -6,6 +6,9 @@ import (
 	"net/http"
 	"sync"
 	"sync/atomic"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 )
 
 // maxCalls bounds the calls that are open on one line. It is never reached.
@@ -25,6 +28,7 @@ func multiplexed() *http.Protocols {
 // costs less for each and lets a slow reader hold up nobody else.
 type line struct {
 	transport *http.Transport
+	pinging   atomic.Bool
 
 	mu      sync.Mutex
 	current *dialled
@@ -38,6 +42,7 @@ type dialled struct {
 	ready  chan struct{}      // guards the rest
 	conn   *http.ClientConn
 	err    error
+	ended  time.Time
 }
 
 func newLine(dial func(ctx context.Context, network, addr string) (net.Conn, error)) *line {
@@ -84,6 +89,7 @@ func (l *line) connection(addr string) *dialled {
 		go func() {
 			defer close(d.ready)
 			d.conn, d.err = l.transport.NewClientConn(ctx, "http", addr)
+			d.ended = monotonic.Now()
 		}()
 		l.current = d
 	}

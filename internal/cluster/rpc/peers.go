@@ -108,6 +108,7 @@ func (p *Peers) Close() {
 	}
 	for _, to := range p.peers.Range {
 		to.(*peer).hangUp()
+		to.(*peer).spare.hangUp()
 	}
 }
 

@@ -13,7 +13,7 @@ import (
 // A call of Do needs a connection to itself. If each that found none free made its own, a peer that is behind
 // would be sent handshakes for being so, and fall further behind. So calls take turns to make them, and meanwhile
 // take any that comes free. A turn waits only for handshakes, never for a call, so calls that need each other can't deadlock.
-// Pings, and the questions of astray.go, are few and take no turn. Nor does a client, which bounds its own calls
+// A client takes no turns, since it bounds its own calls
 // and may be so far away that handshakes in turn would hold up an ingest for seconds.
 const (
 	// mostHandshakes is how many turns with one peer run at once, for writes and again for other calls.

@@ -40,14 +40,14 @@ type peer struct {
 	node      int
 	transport *http.Transport // for Do
 	line      *line           // for Call
+	spare     *line           // see spare.go
 	turns     turns           // to add a connection to transport
 	heard     atomic.Bool
 	suspect   atomic.Bool
-	process   atomic.Int64 // 0 unless this node can read its memory
-	borrows   atomic.Bool  // its last reply said that it can read this node's
-	// The pings in flight.
-	linePings, otherPings atomic.Int32
-	late                  lateness // only watch uses it
+	process   atomic.Int64           // 0 unless this node can read its memory
+	borrows   atomic.Bool            // its last reply said that it can read this node's
+	shaking   atomic.Pointer[socket] // the newest connection, until its handshake ends
+	late      lateness               // only watch uses it
 
 	mu struct {
 		sync.Mutex
@@ -98,7 +98,7 @@ func newPeer(from *Peers, node int) *peer {
 		}
 		return conn, err
 	}
-	to.line = newLine(connect)
+	to.line, to.spare = newLine(connect), newLine(connect)
 	to.transport = &http.Transport{
 		DialTLSContext:      to.inTurn(connect),
 		MaxIdleConnsPerHost: 64,
@@ -152,7 +152,7 @@ func (to *peer) watch() {
 		began, tick := monotonic.Now(), to.from.timeouts().Tick
 		time.Sleep(tick)
 		if to.heard.Swap(false) {
-			if silent >= silentTicks {
+			if silent >= silentTicks && !to.behind() {
 				to.line.redial()
 			}
 			if !to.suspect.Load() || silent >= limit { // one that refused calls was not late, but down
@@ -171,18 +171,15 @@ func (to *peer) watch() {
 		if !to.judge(silent, limit) {
 			return
 		}
-		if ticks%askTicks == 0 && silent < askTicks {
+		if ticks%askTicks == 0 && silent < askTicks && !to.behind() {
 			if calls := to.overdue(); len(calls) > 0 {
 				go to.findAstray(calls)
 			}
 		}
-		// The line is open already, so a busy peer answers soonest there. A second
-		// ping covers for a dead connection. A peer long gone is tried at every fourth tick.
+		// A peer long gone is tried at every fourth tick.
 		if silent > 0 && (silent < 8*silentTicks || silent%4 == 0) {
-			if !to.suspect.Load() && to.linePings.Load() == 0 {
-				to.ping(to.line, &to.linePings)
-			} else if to.otherPings.Load() < 2 {
-				to.ping(to.transport, &to.otherPings)
+			if to.suspect.Load() || !to.ping(to.line) {
+				to.ping(to.spare)
 			}
 		}
 	}
@@ -199,20 +196,10 @@ func (to *peer) judge(silent, limit int) bool {
 	}
 	if silent == limit {
 		to.suspect.Store(true)
-		to.hangUp()
+		if !to.behind() {
+			to.hangUp()
+		}
 	}
 	to.mu.watching = len(to.mu.calls) > 0 || to.suspect.Load()
 	return to.mu.watching
-}
-
-func (to *peer) ping(via http.RoundTripper, inFlight *atomic.Int32) {
-	inFlight.Add(1)
-	go func() {
-		defer inFlight.Add(-1)
-		ctx, cancel := context.WithTimeout(to.from.closing, to.from.silence())
-		defer cancel()
-		if response, err := to.send(ctx, via, "", http.MethodGet, pingPath, Body{}); err == nil {
-			response.Body.Close()
-		}
-	}()
 }
