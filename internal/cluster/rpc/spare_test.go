@@ -23,6 +23,7 @@ func TestAPeerThatIsBehindWithItsHandshakesIsSentNoMore(t *testing.T) {
 		link.gate.Lock()
 		time.AfterFunc(15*time.Second, link.gate.Unlock)
 		for peers.Call(t.Context(), 1, "/node/any", 0, nil) != nil {
+			time.Sleep(time.Millisecond)
 		}
 		if dials.Load() > 2 {
 			t.Errorf("it was sent %d connections", dials.Load())
