@@ -70,7 +70,7 @@ The target is missed either way, on nodes that share their cores. Longer rests w
 
 ## Sealing unasked
 
-It is off. It was to go on only if the main job on a recording with no spare took at most 1.3 times as long. On 15 nodes with links of 700 Mbit/s a first job took 2.1 times as long,
+It was off until 0.5.0 ([sealing by default](sealing-by-default.md)). It was to go on only if the main job on a recording with no spare took at most 1.3 times as long. On 15 nodes with links of 700 Mbit/s a first job took 2.1 times as long,
 since twins must fetch the rows that the second copy gave them. With the rows cached it took 1.1 times, and with the spare no longer. Against that stands the chance of loss of whatever nobody seals.
 
 ## What was not obvious

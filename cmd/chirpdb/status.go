@@ -256,7 +256,7 @@ func describeMargins(w io.Writer, h *api.StorageHealth) {
 		fmt.Fprintf(w, "%s files, but could still lose a node.\n", countText(h.Weakened, "version lacks some of its", "versions lack some of their"))
 	}
 	if u := h.Unsealed; u.Versions > 0 {
-		fmt.Fprintf(w, "Not sealed: %s, in %s. `chirpdb seal NAME` seals one.\n", sizeText(u.Bytes), countText(u.Versions, "version of a recording", "versions of recordings"))
+		fmt.Fprintf(w, "Waiting to be sealed: %s, in %s. `chirpdb seal NAME` seals one at once.\n", sizeText(u.Bytes), countText(u.Versions, "version of a recording", "versions of recordings"))
 	}
 	if since := h.Unsealed.Oldest; !since.IsZero() {
 		fmt.Fprintf(w, "A seal has been unfinished since %s.\n", timeText(since))

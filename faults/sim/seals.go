@@ -24,6 +24,13 @@ var sealScenarios = map[string]scenario{
 		stop()
 		s.wipe(s.homes(2)...)()
 	},
+	"seal-unasked": func(s *stage) { // with no command but the ingests
+		s.begin()
+		s.Spread("a", 5)
+		s.work.AwaitProven(s.Spread("a", 2))
+		s.awaitDecodable()
+		s.wipe(s.homes(2)...)()
+	},
 	"seal-appends": func(s *stage) {
 		first := s.Spread("a", 2)
 		s.Spread("a", 5)
@@ -178,6 +185,12 @@ var sealScenarios = map[string]scenario{
 		a := s.Spread("a", 9)
 		s.begin()
 		s.Seal(a, true)
+		s.wipe(s.homes(3)...)()
+	},
+	"seal-wide-unasked": func(s *stage) {
+		s.begin()
+		s.work.AwaitProven(s.Spread("a", 9))
+		s.awaitDecodable()
 		s.wipe(s.homes(3)...)()
 	},
 	"seal-wide-rack": func(s *stage) {

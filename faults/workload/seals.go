@@ -76,6 +76,17 @@ func (w *Workload) AwaitSealed() (ref client.Ref, losses int) {
 	return ref, losses
 }
 
+// AwaitProven waits until a recording's stripes are proven, without asking for its seal.
+func (w *Workload) AwaitProven(ref client.Ref) {
+	w.Await(history.Repaired, func() error {
+		info, err := w.Inspect(ref)
+		if err == nil && (info.Seal == nil || !info.Seal.Proven) {
+			return fmt.Errorf("%s is sealed %v", ref, info.Seal)
+		}
+		return err
+	})
+}
+
 // ExpectReadable waits until a version has been read whole, and checked.
 func (w *Workload) ExpectReadable(ref client.Ref) {
 	a := &actor{Workload: w, name: "auditor", c: w.admin}

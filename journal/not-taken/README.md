@@ -24,6 +24,5 @@
 | `last-joins-stay.diff` | 2017d597 | the planner does not expect a job's last joins to move (the same) |
 | `passing-on-other-nodes.diff` | 772ecfd5 | jobs on other nodes pass one that waits for memory, with the model's workloads for 500 nodes ([a core among a thousand](../a-core-among-a-thousand.md)) |
 | `bounded-passing.diff` | 729fe3b8 | such passing, with a bound on how long the passed job waits (the same) |
-| `sealing-by-default.diff` | 0b645b7b | recordings are sealed unasked ([why not](../the-ledger-on-75-machines.md#the-third-run)) |
 | `cheaper-verdicts.diff` | 7ae9a93a | a search judges a giant pulse's candidates in two thirds of the processor time ([giant pulses](../bugs/giant-pulses-slowed-a-search.md)) |
 | `last-copies-borrow-the-room.diff` | 63017046 | last copies fill the disks while their rack is away, and give that back ([last copies](../bugs/last-copies-left-room-for-jobs.md)) |

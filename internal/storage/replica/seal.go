@@ -6,14 +6,25 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
+	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/priority"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
 
-const sealPath = "/node/replica/seal"
+const (
+	sealPath = "/node/replica/seal"
+	// besideJobs is how many times fewer stripes are written at once while jobs run. Each takes K pieces
+	// through one node's link and cores, from which the disks' queues can't protect jobs.
+	besideJobs = 16
+	// jobPaces is how many ticks must pass with no job before a node counts as having none.
+	jobPaces = 5
+)
 
 // Sealing is an order to write one stripe.
 type Sealing struct {
@@ -36,39 +47,55 @@ type Sealed struct {
 type sealReply struct {
 	Stripe *Stripe `json:"stripe"`
 	Copied int64   `json:"copied"`
+	HadJob bool    `json:"had_job,omitempty"`
 }
 
 // SealAll carries out orders, each on one of its parity homes, and returns each one's stripe or its error.
+// It keeps about one in hand on each node, but far fewer until the replies show that no jobs are running.
 func (s *Store) SealAll(ctx context.Context, orders []Sealing) ([]Sealed, []error) {
 	made, failures := make([]Sealed, len(orders)), make([]error, len(orders))
-	var group errgroup.Group
-	group.SetLimit(min(len(s.Roster().Nodes)+1, 256))
+	width := int64(min(len(s.Roster().Nodes)+1, 256))
+	turns := semaphore.NewWeighted(width)
+	var calm atomic.Bool
+	var group sync.WaitGroup
 	for i, o := range orders {
-		group.Go(func() error {
-			made[i], failures[i] = s.seal(ctx, o)
-			return nil
+		weight := min(besideJobs, width)
+		if calm.Load() || o.Class != segment.Background {
+			weight = 1
+		}
+		if failures[i] = turns.Acquire(ctx, weight); failures[i] != nil {
+			continue
+		}
+		group.Go(func() {
+			defer turns.Release(weight)
+			var reply sealReply
+			if reply, failures[i] = s.seal(ctx, o); failures[i] == nil {
+				made[i] = reply.sealed(o)
+			}
+			calm.Store(!reply.HadJob)
 		})
 	}
-	_ = group.Wait() // the errors are in failures
+	group.Wait()
 	return made, failures
 }
 
-func (s *Store) seal(ctx context.Context, o Sealing) (Sealed, error) {
+func (s *Store) seal(ctx context.Context, o Sealing) (reply sealReply, err error) {
 	k := len(o.Pieces)
 	if k == 0 || len(o.Homes) <= k || len(o.Homes) > MostMembers {
-		return Sealed{}, errs.Invalid.Errorf("%d pieces on %d homes are no stripe", k, len(o.Homes))
+		return reply, errs.Invalid.Errorf("%d pieces on %d homes are no stripe", k, len(o.Homes))
 	}
-	var reply sealReply
-	if err := s.peers.Call(ctx, o.Homes[k+rand.IntN(len(o.Homes)-k)].Node, sealPath, o, &reply); err != nil {
-		return Sealed{}, err
-	}
+	err = s.peers.Call(ctx, o.Homes[k+rand.IntN(len(o.Homes)-k)].Node, sealPath, o, &reply)
+	return reply, err
+}
+
+func (r sealReply) sealed(o Sealing) Sealed {
 	pieces := slices.Clone(o.Pieces)
-	for role, m := range reply.Stripe.Members[:k] {
+	for role, m := range r.Stripe.Members[:len(pieces)] {
 		if p := &pieces[role]; m.Rows {
-			p.Stripe, p.Role, p.Copies, p.Further, p.Spare = reply.Stripe, role, []Copy{m.Copy}, nil, nil
+			p.Stripe, p.Role, p.Copies, p.Further, p.Spare = r.Stripe, role, []Copy{m.Copy}, nil, nil
 		}
 	}
-	return Sealed{pieces, reply.Copied}, nil
+	return Sealed{pieces, r.Copied}
 }
 
 // sealHere puts the data on its homes first, and encodes what it reads back from those.
@@ -86,7 +113,7 @@ func (s *Store) sealHere(ctx context.Context, o Sealing) (sealReply, error) {
 	for first := st.K; first < len(st.Members) && err == nil; first += atOnce {
 		err = s.writeParity(ctx, o, st, first, min(atOnce, len(st.Members)-first), longest)
 	}
-	return sealReply{st, copied + int64(st.Parity())*longest}, err
+	return sealReply{st, copied + int64(st.Parity())*longest, priority.HadJob(ctx, jobPaces*s.pace)}, err
 }
 
 // writeParity stores so many roles from a first one on, each of some size.

@@ -17,23 +17,8 @@ import (
 // marks works through, for the janitor, the versions that are marked in the catalog as needing something.
 type marks struct {
 	versions *version.Store
-	// tried holds the last failure of the work for each mark.
+	// tried holds the time of the last failure of the work for each mark.
 	tried sync.Map
-}
-
-// failedTry is a failed try at the work for a mark.
-type failedTry struct {
-	at  time.Time
-	rev int64 // of the mark
-	err error
-}
-
-// holdsOff reports whether it is too soon for another try. Every recording may be waiting for a seal that nobody asks for, so those are seldom looked at.
-func (f failedTry) holdsOff(mark catalog.Entry, pace time.Duration) bool {
-	if errors.Is(f.err, errUnasked) {
-		return f.rev == mark.Rev && time.Since(f.at) < upkeep.ReviewPaces*pace
-	}
-	return time.Since(f.at) < upkeep.RetryPaces*pace
 }
 
 // eachMarked works on each version that has a mark under a prefix, and before end if that is set. It deletes the marks of those that are done,
@@ -41,14 +26,14 @@ func (f failedTry) holdsOff(mark catalog.Entry, pace time.Duration) bool {
 func (m *marks) eachMarked(ctx context.Context, prefix, end, warning string, work func(context.Context, signal.Ref) error) error {
 	return m.versions.EachKey(ctx, prefix, end, func(ctx context.Context, e catalog.Entry) error {
 		last, failedBefore := m.tried.Load(e.Key)
-		if failedBefore && last.(failedTry).holdsOff(e, m.versions.Pace) {
+		if failedBefore && time.Since(last.(time.Time)) < upkeep.RetryPaces*m.versions.Pace {
 			return nil
 		}
 		if err := version.UntilSettled(ctx, func() error { return work(ctx, version.RefIn(e.Key)) }); errors.Is(err, errMoving) {
 			return nil
 		} else if err != nil {
-			expected := errors.Is(err, errOpen) || errors.Is(err, errUnasked) || errors.Is(err, version.ErrSpareShared)
-			if m.tried.Store(e.Key, failedTry{monotonic.Now(), e.Rev, err}); !failedBefore && !expected {
+			expected := errors.Is(err, errOpen) || errors.Is(err, version.ErrSpareShared)
+			if m.tried.Store(e.Key, monotonic.Now()); !failedBefore && !expected {
 				slog.Warn(warning, "signal", version.RefIn(e.Key), "error", err)
 			}
 			return nil

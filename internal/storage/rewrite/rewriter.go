@@ -32,10 +32,6 @@ type Rewriter struct {
 	repairer  *repair.Repairer
 	lostFound *found.LostAndFound
 	safety    *safety.Checker
-
-	// SealsUnasked has the janitor seal every recording, which then survives more losses in less room. Set it before Run. It is off
-	// since a first job on a recording with no spare takes twice as long. Turn it on when that is mended or accepted (journal/sealing.md).
-	SealsUnasked bool
 }
 
 // New returns a node's Rewriter.

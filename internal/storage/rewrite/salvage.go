@@ -58,11 +58,7 @@ func (rw *Rewriter) AcceptLoss(ctx context.Context, caller api.Caller, text stri
 			if err := s.ShareFiles(ctx, h, &v, &old.Record); err != nil {
 				return err
 			}
-			had, err := s.CodeAfter(ctx, &old.Record, 0)
-			if err != nil {
-				return err
-			}
-			made, v.SealAsked = v.Ref(), old.SealAsked || !had.IsCopies()
+			made = v.Ref()
 			//guard:salvage-record old.Same
 			//guard:salvage-head h.Same
 			return w.Publish(ctx, &v, []catalog.Cond{old.Same, h.Same}, next.Put(), event.OfSignal(ctx, "accept-loss", made, ""))

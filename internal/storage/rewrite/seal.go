@@ -19,7 +19,7 @@ import (
 )
 
 // A seal is a move into stripes (stripes.go). They are then proven (proof.go), and later the old copies are freed.
-// This file does that on request, and sealer.go unasked.
+// This file does that on request, and sealer.go for every recording in its turn.
 
 // Seal puts a recording into the best stripes that the cluster has nodes for, unless it is in those, and returns once they are proven.
 func (rw *Rewriter) Seal(ctx context.Context, caller api.Caller, r api.SealRequest) (api.Sealed, error) {

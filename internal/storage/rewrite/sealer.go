@@ -92,9 +92,6 @@ func (s *sealer) markAll(ctx context.Context) error {
 	return s.versions.Commit(ctx, nil, append(marks, catalog.PutJSON(sealedForKey, now))...)
 }
 
-// errUnasked keeps the mark of a recording that is left for `chirpdb seal`.
-var errUnasked = errors.New("nobody has asked for its seal")
-
 // seal does what a marked version needs.
 func (s *sealer) seal(ctx context.Context, ref signal.Ref) error {
 	if err := s.turns.Acquire(ctx, 1); err != nil {
@@ -115,9 +112,8 @@ func (s *sealer) seal(ctx context.Context, ref signal.Ref) error {
 			_ = s.recode(ctx, version.RefIn(e.Key), &written, s.choose) // it has a mark of its own
 		}
 	}
-	unproven := false // as may be the stripes that an unsealed append continues
 	err = s.recode(ctx, ref, &written, func(v *version.Version, has version.Stripes) (placement.Code, error) {
-		if unproven = has.Unproven != nil; v.Dropped && !v.InTrash && !has.IsCopies() {
+		if v.Dropped && !v.InTrash && !has.IsCopies() {
 			if err := s.leaveToAppends(ctx, v.Name); err != nil {
 				return has.Code, err
 			}
@@ -128,8 +124,6 @@ func (s *sealer) seal(ctx context.Context, ref signal.Ref) error {
 		if err = s.prove(ctx, ref); err == nil {
 			err = s.cutSpares(ctx, ref)
 		}
-	} else if errors.Is(err, errUnasked) && unproven {
-		err = cmp.Or(s.prove(ctx, ref), err)
 	}
 	return s.unlessPurged(ctx, ref, err)
 }
@@ -166,8 +160,6 @@ func (s *sealer) choose(v *version.Version, has version.Stripes) (placement.Code
 	case has.MustGo(s.versions.RoomForStripes()) && (!v.Dropped || v.InTrash):
 	case v.Dropped || v.Open || v.Seal != nil || code.IsCopies():
 		return code, upkeep.ErrEnough
-	case !s.SealsUnasked && !v.SealAsked:
-		return code, errUnasked
 	}
 	return code, nil
 }

@@ -66,9 +66,8 @@ type cluster struct {
 	routes   []atomic.Pointer[http.ServeMux]
 	halts    []func()
 
-	unasked    *bool // whether the janitor seals, if not as by default
-	twoCopies  bool  // no disk has room to spare for further copies of rows
-	miscounted bool  // the test has spoilt the references to holdings on purpose
+	twoCopies  bool // no disk has room to spare for further copies of rows
+	miscounted bool // the test has spoilt the references to holdings on purpose
 
 	root      string       // of the segments' directories, which only a cache needs
 	scratches atomic.Int64 // the nameless files that are open
@@ -130,7 +129,6 @@ func (c *cluster) boot(node int) {
 			seg.Reclaim(time.Hour)
 		}
 	}
-	s.SealsUnasked = *cmp.Or(c.unasked, &s.SealsUnasked)
 	mux := http.NewServeMux()
 	s.Routes(mux)
 	clock.Routes(mux, wall)

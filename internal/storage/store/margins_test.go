@@ -11,7 +11,7 @@ import (
 
 func TestTheMarginsAreNeverShownWithSharedFilesCountedTwice(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
-		c := newCluster(t, 4).sealsUnasked(false)
+		c := newCluster(t, 4)
 		src := c.ingestSmall("x", 8, api.Distribution{})
 		backup := c.backup()
 		c.appendTo("x", src, 1)

@@ -14,7 +14,7 @@ import (
 func TestALostShortPieceHidesNoPagesBeyondItsEnd(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		src := newSource(1, signal.Int8, 1, 13*segment.PageSize)
-		c := chained{cluster: newCluster(t, 8).sealsUnasked(false), first: src, whole: src}
+		c := chained{cluster: newCluster(t, 8), first: src, whole: src}
 		r := src.request("x", api.Distribution{})
 		r.MostBatchSamples = 4 * segment.PageSize
 		c.send(src, r)

@@ -21,7 +21,7 @@ import (
 // withPagedCopies has x in two pieces of eight pages, on nodes 0 and 1. It also returns what restores a backup from before that ingest, and one from after.
 func withPagedCopies(t *testing.T, nodes int) (c chained, restoreEmpty, restoreX func()) {
 	src := newSource(1, signal.Int8, 1, 16*segment.PageSize)
-	c = chained{cluster: newCluster(t, nodes).sealsUnasked(false).withTwoCopies(), first: src, whole: src}
+	c = chained{cluster: newCluster(t, nodes).withTwoCopies(), first: src, whole: src}
 	empty := c.backup()
 	r := src.request("x", api.Distribution{OnSegments: []int{0}, Mirrors: api.Paired})
 	r.MostBatchSamples = 8 * segment.PageSize
@@ -184,7 +184,7 @@ func TestAPieceIsMendedFromItsDamagedSpareAndItsDamagedStripe(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			memnet.Test(t, func(t *testing.T) {
 				src := newSource(1, signal.Int8, 1, 16*segment.PageSize)
-				c := chained{cluster: newCluster(t, 8).sealsUnasked(false), first: src, whole: src}
+				c := chained{cluster: newCluster(t, 8), first: src, whole: src}
 				r := src.request("x", api.Distribution{})
 				r.MostBatchSamples = 4 * segment.PageSize
 				c.send(src, r)

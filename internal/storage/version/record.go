@@ -39,8 +39,6 @@ type Record struct {
 	Spare HoldingID `json:"spare,omitzero"`
 	// Derived says how a recording's description was worked out.
 	Derived api.Derivation `json:"derived,omitzero"`
-	// SealAsked has the janitor seal the version, since it stands in for one that had stripes.
-	SealAsked bool `json:"seal_asked,omitempty"`
 	// SpareIsLeft says that the rows have since been redistributed. Jobs then go by their new places, and not by the spare's.
 	SpareIsLeft bool `json:"spare_is_left,omitempty"`
 	// Forks are where a recording's version, or those that it continues, parted from others of its signal.
