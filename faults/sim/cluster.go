@@ -290,6 +290,7 @@ func (c *cluster) leaveRoom(n int, bytes int64) {
 // down ends some nodes' processes at once, and keeps them down until up is called. A machine that loses
 // power falls silent, and loses what it had not synced. Otherwise its connections close, and its files stay.
 func (c *cluster) down(power bool, nodes ...int) (up func()) {
+	defer c.countOut() // they may be up again before the next heartbeat
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	var heals []func()

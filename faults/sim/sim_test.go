@@ -179,6 +179,7 @@ func TestPastFailures(t *testing.T) {
 		"drop,3,0,repeat,post:undrop,1",                                            // and a late undrop a drop
 		"second-thoughts,1,0,repeat,post:nodes,1",                                  // a late drain undid its cancellation
 		"maintain-in-rebuild,1,0,cut-caller,read:table.epoch+table.epoch-places,2", // an empty node's audit ended while it was cut off
+		"lost-node,1,0,crash-caller,call:clock,2",                                  // a second node's crash was too brief for the record to show it
 		"two-losses,65539,4",                                                       // the repairer held its lock while a slow disk was indexed
 		"remove-in-long-job,1,0,stall,disk:create,22",                              // only a keepalive ends a write whose sender has lost power
 	} {
