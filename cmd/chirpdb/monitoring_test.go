@@ -198,9 +198,9 @@ func fireStripeAlerts(t *testing.T, program string, seen map[string]bool) {
 		s.Kill(node)
 	}
 	s.run(true, "ingest", "later", "raw.dada")
-	p.await(`chirpdb_unsealed_versions == 1 and chirpdb_unsealed_oldest_timestamp_seconds == 0`) // nobody has asked for its seal
-	s.run(false, "seal", "later")
+	p.await(`chirpdb_unsealed_versions == 1`)
 	p.fire("RecordingsUnsealed")
+	s.run(false, "seal", "later")
 	s.Restart()
 	s.run(true, "seal", "later")
 	p.await(`count(chirpdb_survey_age_seconds) == 8 unless on () ALERTS{alertname=~"ChirpDB(MarginLow|RecordingsUnsealed)"}`)

@@ -200,8 +200,13 @@ func openMessy(t *testing.T, archive string, fromBackup bool) {
 	}
 }
 
-// awaitProofs waits for the janitor to check the stripes, none of which counts as proven just after an upgrade.
+// awaitProofs waits for the janitor to seal the recordings that had two copies, and to check all stripes. None counts as proven just after an upgrade.
 func (m messyCluster) awaitProofs(c *client.Client) {
+	m.await("the seals", func() bool {
+		health, err := c.Health(m.t.Context())
+		appended, unread := c.Info(m.t.Context(), "spared")
+		return err == nil && unread == nil && health.Unsealed.Versions == 0 && appended.Seal != nil
+	})
 	for _, trash := range []bool{false, true} {
 		m.await("the proofs of the stripes", func() bool {
 			for s, err := range c.List(m.t.Context(), client.ListRequest{Versions: true, Trash: trash}) {
@@ -243,6 +248,8 @@ func expectVersions(t *testing.T, where string, got, want map[string]messyVersio
 	for key, v := range want {
 		if due := v.Seal.SpareUntil; !due.IsZero() && time.Until(due) < time.Hour { // the spare may have been freed
 			v.Seal.SpareUntil = got[key].Seal.SpareUntil
+		} else if v.Seal == (api.Seal{}) { // it may have been sealed since
+			v.Seal = got[key].Seal
 		}
 		if got[key] != v {
 			t.Errorf("%s, %s is\n%+v, and was\n%+v", where, key, got[key], v)

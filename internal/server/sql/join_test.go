@@ -18,10 +18,14 @@ func TestAJoinReadsAlikeOnceSealed(t *testing.T) {
 	db.rows("ALTER SIGNAL high AMEND (freq = 1404)")
 	db.rows("JOIN low, high INTO scan")
 	db.rows("DROP SIGNAL high@1")
+	ingest(t, admin, "placed", recording, nil)
+	db.rows("ALTER SIGNAL placed SET DISTRIBUTED BY (scan)") // so it is never sealed
+	db.rows("ALTER SIGNAL placed AMEND (freq = 1404)")
+	db.rows("JOIN low, placed INTO partly")
 	const state, stats = "SELECT op, sealed FROM versions WHERE name = $1 ORDER BY version DESC LIMIT 1", "SELECT sum(power), sum(mean_re) FROM stats('scan')"
 	before := strings.Trim(fmt.Sprint(db.rows(stats)), "[]")
 	db.rows("ALTER SIGNAL low SEAL")
-	db.expect("join false", state, "scan")
+	db.expect("join false", state, "partly")
 	db.rows("ALTER SIGNAL scan SEAL WITH (free_spare)")
 	db.expect("join true", state, "scan")
 	db.expect("amend true", state, "high")
