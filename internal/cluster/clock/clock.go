@@ -64,19 +64,34 @@ func New(wall func() time.Time, peers *rpc.Peers, members *member.View) *Clock {
 	}
 }
 
-// panel lists the nodes to ask, those likely to answer first. Asking the same few saves connections.
+// panel lists the nodes to ask, those likely to answer first.
 func panel(peers *rpc.Peers, members *member.View) []int {
-	var likely, rest []int
 	nodes := members.Nodes()
+	var ring []int
 	for node := range nodes {
-		if node == peers.Self() || members.Live(node) && !peers.Suspect(node) {
-			likely = append(likely, node)
-		} else if members.Addr(node) != "" {
-			rest = append(rest, node)
+		if node == peers.Self() || members.Addr(node) != "" {
+			ring = append(ring, node)
 		}
 	}
-	slices.SortStableFunc(likely, func(a, b int) int { return cmp.Compare(nodes[a].Rack, nodes[b].Rack) })
-	return append(spread(likely, peers.Self()), rest...)
+	slices.SortStableFunc(ring, func(a, b int) int { return cmp.Compare(nodes[a].Rack, nodes[b].Rack) })
+	return panelIn(ring, peers.Self(), func(node int) bool { return node != peers.Self() && (!members.Live(node) || peers.Suspect(node)) })
+}
+
+// panelIn spreads a panel over all of a ring, unless that would include a node which is out. It is then spread over the rest.
+// So a join or a loss changes few nodes' panels, and the others keep their connections.
+func panelIn(ring []int, self int, isOut func(node int) bool) []int {
+	if usual := spread(ring, self); !slices.ContainsFunc(usual, isOut) {
+		return usual
+	}
+	var in, out []int
+	for _, node := range ring {
+		if isOut(node) {
+			out = append(out, node)
+		} else {
+			in = append(in, node)
+		}
+	}
+	return append(spread(in, self), out...)
 }
 
 // spread returns the nodes that, with self, divide a ring into five equal parts.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -141,4 +142,23 @@ func TestADateHasNotComeOnceWrongClocksArePutRight(t *testing.T) {
 			t.Errorf("the clocks are right, and Reached gave %t, %v", reached, err)
 		}
 	})
+}
+
+func TestALossChangesOnlyThePanelsThatHadThatNode(t *testing.T) {
+	const lost = 123
+	ring, changed := make([]int, 1000), 0
+	for node := range ring {
+		ring[node] = node
+	}
+	for _, self := range slices.Delete(slices.Clone(ring), lost, lost+1) {
+		after := panelIn(ring, self, func(node int) bool { return node == lost })[:asked]
+		if slices.Contains(after, lost) {
+			t.Errorf("node %d asks %v", self, after)
+		} else if !slices.Equal(after, spread(ring, self)) {
+			changed++
+		}
+	}
+	if changed != asked {
+		t.Errorf("%d panels changed", changed)
+	}
 }

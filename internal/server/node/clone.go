@@ -2,8 +2,10 @@ package node
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"strconv"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -39,14 +41,22 @@ func (s *services) witness(ctx context.Context, node int) (process string, _ err
 // behind address translation a node may be unable to reach its own address.
 //
 // A node that does not listen at that address also asks some others to call it. On its own machine the name may mean only that machine.
-func (c Config) refuseClone(ctx context.Context, peers *rpc.Peers, witnesses int) error {
+// It returns those witnesses that answered in time.
+func (c Config) refuseClone(ctx context.Context, peers *rpc.Peers, witnesses []int) (answered []int, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, cloneCheck/2)
 	defer cancel()
 	var calls errgroup.Group
+	var mu sync.Mutex
 	ask := func(node int, path string, request any) {
 		calls.Go(func() error {
 			var answering string
-			if peers.Call(ctx, node, path, request, &answering) != nil || answering == thisProcess {
+			err := peers.Call(ctx, node, path, request, &answering)
+			if node != c.ID && ctx.Err() == nil && !errors.Is(err, rpc.ErrUnreachable) {
+				mu.Lock()
+				defer mu.Unlock()
+				answered = append(answered, node)
+			}
+			if err != nil || answering == thisProcess {
 				return nil
 			}
 			return errs.Conflict.Errorf("node %d is already running at %s, so %s is a copy of its directory: use `chirpdb cluster add` for a new node, or `cluster replace` to move this one",
@@ -54,23 +64,34 @@ func (c Config) refuseClone(ctx context.Context, peers *rpc.Peers, witnesses int
 		})
 	}
 	ask(c.ID, processPath, struct{}{})
-	if c.Listen != c.Self().Address {
-		for _, node := range rand.Perm(len(c.Nodes)) {
-			if witnesses > 0 && node != c.ID && !c.Nodes[node].Removed {
-				ask(node, witnessPath, c.ID)
-				witnesses--
-			}
+	for _, node := range witnesses {
+		ask(node, witnessPath, c.ID)
+	}
+	err := calls.Wait()
+	return answered, err
+}
+
+// drawWitnesses returns at most so many other nodes, or none if this one listens at its own address.
+func (c Config) drawWitnesses(most int) (witnesses []int) {
+	if c.Listen == c.Self().Address {
+		return nil
+	}
+	for _, node := range rand.Perm(len(c.Nodes)) {
+		if len(witnesses) < most && node != c.ID && !c.Nodes[node].Removed {
+			witnesses = append(witnesses, node)
 		}
 	}
-	return calls.Wait()
+	return witnesses
 }
 
 // leaveIfClone ends a copy that started while the node itself was out of reach.
-func (c Config) leaveIfClone(ctx context.Context, peers *rpc.Peers) error {
-	for sleep.For(ctx, cloneCheck) {
-		if err := c.refuseClone(ctx, peers, 1); err != nil {
-			return err
+// It keeps a witness for as long as that answers, or each node would come to have a connection to every other.
+func (c Config) leaveIfClone(ctx context.Context, peers *rpc.Peers, witnesses []int) (err error) {
+	for err == nil && sleep.For(ctx, cloneCheck) {
+		if len(witnesses) == 0 {
+			witnesses = c.drawWitnesses(1)
 		}
+		witnesses, err = c.refuseClone(ctx, peers, witnesses[:min(1, len(witnesses))])
 	}
-	return nil
+	return err
 }
