@@ -40,6 +40,7 @@ type Repairer struct {
 	fillers   map[segment.Need]*filler
 	reclaimer reclaimer
 	repeats   repeatCounter
+	searches  searches
 
 	// unmended has the damaged files whose last try failed.
 	unmended *lru.Cache[segment.Name, backoff]
@@ -78,6 +79,7 @@ func (rep *Repairer) Routes(mux *http.ServeMux) {
 	mux.Handle("POST "+reclaimPath, rpc.JSON(rep.reclaimer.askedHere))
 	mux.Handle("POST "+sizePath, rpc.JSON(rep.sizeHere))
 	mux.Handle("POST "+holdersPath, rpc.JSON(rep.holdersHere))
+	mux.Handle("POST "+findPath, rpc.JSON(rep.findHere))
 	mux.Handle("POST "+vouchPath, rpc.JSON(rep.vouchHere))
 	mux.Handle("POST "+pushedPath, rpc.JSON(rep.pushedHere))
 	mux.Handle("POST "+pendingPath, rpc.JSON(rep.scheduler.pending))

@@ -72,7 +72,8 @@ func (rep *Repairer) retrace(ctx context.Context, sh upkeep.Shard, restoredAt in
 // filesBySite lists a group's files on its homes, and on the other sites that could be.
 func (rep *Repairer) filesBySite(ctx context.Context, g placement.Group, homes placement.Slots, patient bool) (map[replica.Site][]placement.Slice, error) {
 	roster, held := rep.files.Roster(), map[replica.Site][]placement.Slice{}
-	holders, silent := upkeep.AskAll[[]int](ctx, rep.env, holdersPath, g)
+	found := rep.findHolders(ctx, g)
+	holders, silent := found.Segments, found.Silent
 	if patient && slices.ContainsFunc(silent, func(node int) bool { return !rep.files.Lost(roster, node) }) {
 		return nil, errs.Unavailable.Errorf("the group may have moved to one of nodes %v since the backup", upkeep.Union(silent))
 	}

@@ -19,10 +19,7 @@ import (
 // Invariant: such a file is deleted only once two other nodes have read theirs from the device, and one of them as a home.
 // A shard vouches for nothing while it is deleting files, so no two strays each count on the other.
 
-const (
-	holdersPath = "/node/maintain/holders"
-	vouchPath   = "/node/maintain/vouch"
-)
+const vouchPath = "/node/maintain/vouch"
 
 // vouchRequest asks which of some files of a group a segment has, under either name.
 type vouchRequest struct {
@@ -59,7 +56,7 @@ func (rep *Repairer) dropSurplus(ctx context.Context, sh upkeep.Shard) placement
 
 // witnessesOf returns the other sites that have files of a shard's group: the homes, then the future homes, and then the strays.
 func (rep *Repairer) witnessesOf(ctx context.Context, sh upkeep.Shard, place placement.Place) []replica.Site {
-	holders, _ := upkeep.AskAll[[]int](ctx, rep.env, holdersPath, sh.Group)
+	holders := rep.findHolders(ctx, sh.Group).Segments
 	var homes, coming, strays []replica.Site
 	for _, node := range slices.Sorted(maps.Keys(holders)) {
 		for _, id := range holders[node] {
@@ -107,16 +104,6 @@ func (rep *Repairer) surplus(ctx context.Context, g placement.Group, homes place
 		}
 	}
 	return extra
-}
-
-// holdersHere returns this node's segments that have files of a group.
-func (rep *Repairer) holdersHere(_ context.Context, g placement.Group) (ids []int, _ error) {
-	for id := range rep.files.Local() {
-		if rep.env.DigestOf(upkeep.Shard{Segment: id, Group: g}).Files > 0 {
-			ids = append(ids, id)
-		}
-	}
-	return ids, nil
 }
 
 // vouchHere answers a vouchRequest.
