@@ -88,6 +88,7 @@ func serve(stdin *json.Decoder) (status int, err error) {
 	if err != nil {
 		return exitInnocent, err
 	}
+	raftTick = c.Timeouts.Election / electionTicks
 	c.conns = newConnTable(id, c.Timeouts.Dial)
 	c.conns.withdraw(c.Withdrawn)
 	go c.obey(stdin)
@@ -208,7 +209,7 @@ func (c *child) keepReporting() {
 // say writes a whole line at once. If that fails the node has died, and the process is about to end.
 func say(r report) { _ = json.NewEncoder(os.Stdout).Encode(r) }
 
-func draggedTick(drag int) time.Duration { return tick * time.Duration(max(1, drag)) }
+func draggedTick(drag int) time.Duration { return raftTick * time.Duration(max(1, drag)) }
 
 // followDrag keeps Raft's clock at the pace that the node orders.
 func (c *child) followDrag(s *etcdserver.EtcdServer) {
@@ -230,7 +231,6 @@ func (c *child) start(dir string) (*etcdserver.EtcdServer, error) {
 	}
 	name := c.Replicas[self].Addr
 	cfg := Settings(dir, name, types.URLsMap{name: urls}, serverLog())
-	cfg.ElectionTicks = int(c.Timeouts.Election / tick)
 	cfg.TickMs = uint(draggedTick(c.Timeouts.Drag).Milliseconds()) // etcd's own limit on a request follows from this
 	cfg.BootstrapDefragThresholdMegabytes = wasted >> 20
 	// etcd's own TLS settings know nothing of withdrawals. With a name that no certificate has, they reach nobody.

@@ -23,7 +23,6 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/recovery"
-	"github.com/kestrel-ridge/chirpdb/internal/cluster/timeouts"
 )
 
 const (
@@ -31,13 +30,19 @@ const (
 	quota = catalog.Quota
 	// history is how long old revisions stay readable.
 	history = 5 * time.Minute
-	// tick is Raft's, and the time between a leader's heartbeats.
+	// tick is the pace of a member's looks at itself, and the least of Raft's.
 	tick = 50 * time.Millisecond
+	// electionTicks is the election timeout in Raft's ticks.
+	electionTicks = 10
 	// The log makes a commit durable, so the database is synced seldom, which spares a busy disk. Each
 	// read after a commit copies the list of changes that wait for that sync, so their number is bounded too.
 	flushEvery   = 5 * time.Second
 	flushChanges = 1000
 )
+
+// raftTick is the time between a leader's heartbeats, without any drag. It grows with the election timeout.
+// A member's process sets it once, before it makes its server.
+var raftTick = tick
 
 // Settings returns the configuration of the member called name, one of peers, kept in dir.
 func Settings(dir, name string, peers types.URLsMap, log *zap.Logger) config.ServerConfig {
@@ -50,7 +55,7 @@ func Settings(dir, name string, peers types.URLsMap, log *zap.Logger) config.Ser
 		InitialPeerURLsMap:  peers,
 		Logger:              log,
 		TickMs:              uint(tick.Milliseconds()),
-		ElectionTicks:       int(timeouts.For(0).Election / tick),
+		ElectionTicks:       electionTicks,
 		PreVote:             true,
 		QuotaBackendBytes:   -1,
 		MaxTxnOps:           catalog.MaxOps + 16,
@@ -106,7 +111,7 @@ func Clients(s *etcdserver.EtcdServer, quota int64, more ...grpc.ServerOption) *
 
 // electionOf returns a server's election timeout without any drag.
 func electionOf(s *etcdserver.EtcdServer) time.Duration {
-	return time.Duration(s.Cfg.ElectionTicks) * tick
+	return time.Duration(s.Cfg.ElectionTicks) * raftTick
 }
 
 func leads(s *etcdserver.EtcdServer) bool { return s.Leader() == s.MemberID() }

@@ -5,6 +5,7 @@ import (
 	"reflect"
 	"time"
 
+	"github.com/xiang90/probing"
 	"go.etcd.io/bbolt"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
@@ -61,13 +62,16 @@ func raftClock(s *etcdserver.EtcdServer) *time.Ticker { return *field[*time.Tick
 // raftNode returns a server's Raft, which unlike the server takes proposals that are bound to a term.
 func raftNode(s *etcdserver.EtcdServer) raft.Node { return *field[raft.Node](s, "r", "Node") }
 
-// secureCalls has a server that has yet to start make its TLS connections to other members with secure.
+// secureCalls has a server that has yet to start make its TLS connections to other members with secure, and probe none.
 func secureCalls(s *etcdserver.EtcdServer, secure func(*http.Transport)) error {
 	raft := (*field[rafthttp.Transporter](s, "r", "transport")).(*rafthttp.Transport)
 	// It has begun to dial, so it is made afresh.
 	raft.Stop()
 	if err := raft.Start(); err != nil {
 		return err
+	}
+	for _, name := range []string{"pipelineProber", "streamProber"} {
+		*field[probing.Prober](raft, name) = noProber{}
 	}
 	for _, calls := range []http.RoundTripper{
 		*field[http.RoundTripper](raft, "streamRt"), *field[http.RoundTripper](raft, "pipelineRt"), peerTransport(s),
