@@ -21,6 +21,8 @@ type CatalogStatus struct {
 	// Incarnation is 0 until the first restore with loss, and then the time of the last, in microseconds since 1970.
 	Incarnation uint64        `json:"incarnation"`
 	Seats       []CatalogSeat `json:"seats"`
+	// Leader is the node whose member leads, or nil during an election.
+	Leader *int `json:"leader,omitempty"`
 	// NeededRacks names the racks whose loss would stop it.
 	NeededRacks []string `json:"needed_racks,omitempty"`
 }

@@ -76,6 +76,9 @@ func catalogStatus(ctx context.Context, c *client.Client, _ []string) error {
 			}
 			fmt.Fprintf(w, "%d\t%s\t%s\t%t\n", s.Node, s.Address, duty, s.Node < len(nodes) && nodes[s.Node].Up)
 		}
+		if status.Leader != nil {
+			fmt.Fprintf(w, "Node %d leads.\n", *status.Leader)
+		}
 		for _, rack := range status.NeededRacks {
 			fmt.Fprintf(w, "The catalog would stop without rack %s, which has half of its members or more.\n", rack)
 		}

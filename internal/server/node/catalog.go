@@ -63,7 +63,11 @@ func (s *services) catalogSeats(c *call) (any, error) {
 	for _, held := range roster.All() {
 		seats = append(seats, seat{held, true, slices.Contains(voters, held.Node)})
 	}
-	return map[string]any{"incarnation": roster.Restored, "seats": seats, "needed_racks": append([]string{}, host.NeededRacks(roster, s.members.Nodes())...)}, err
+	reply := map[string]any{"incarnation": roster.Restored, "seats": seats, "needed_racks": append([]string{}, host.NeededRacks(roster, s.members.Nodes())...)}
+	if status, unknown := s.host.Catalog().Status(c.ctx); unknown == nil {
+		reply["leader"] = status.Leader
+	}
+	return reply, err
 }
 
 // memberOn asks a node about its member of the catalog.
