@@ -87,6 +87,8 @@ type Catalog struct {
 	fit    atomic.Pointer[func(node int) bool] // see Heed
 	slots  slots
 	shared sync.Map // a prefix to its *Follower
+	// firstReadings has a channel for each such prefix, which is full while it is first read.
+	firstReadings sync.Map
 	// term is Raft's, as of the last renewal of a lease.
 	term atomic.Uint64
 	// commitTime is how long a commit has lately taken, as a time.Duration.

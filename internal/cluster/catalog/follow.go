@@ -10,6 +10,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 )
 
@@ -48,15 +49,22 @@ func (c *Catalog) FollowShared(ctx context.Context, prefix string) (*Follower, e
 	if shared, ok := c.shared.Load(prefix); ok {
 		return shared.(*Follower), nil
 	}
-	f, err := c.newFollower(ctx, prefix, false, c.cfg.Relay)
-	if err != nil {
-		return nil, err
+	lock, _ := c.firstReadings.LoadOrStore(prefix, make(chan struct{}, 1))
+	select {
+	case lock.(chan struct{}) <- struct{}{}:
+		defer func() { <-lock.(chan struct{}) }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
 	}
-	shared, raced := c.shared.LoadOrStore(prefix, f)
-	if !raced {
+	if shared, ok := c.shared.Load(prefix); ok {
+		return shared.(*Follower), nil
+	}
+	f, err := c.newFollower(ctx, prefix, false, c.cfg.Relay)
+	if err == nil {
+		c.shared.Store(prefix, f)
 		go f.keepUp(c.life, c.cfg.Relay)
 	}
-	return shared.(*Follower), nil
+	return f, err
 }
 
 func (c *Catalog) follow(ctx context.Context, prefix string, large bool) (*Follower, error) {
@@ -87,11 +95,22 @@ func (f *Follower) keepUp(ctx context.Context, relay Relay) {
 		f.watch(ctx)
 		f.follow(ctx)
 	}
-	for ctx.Err() == nil {
-		if f.pull(ctx, relay) != nil {
-			meanwhile, cancel := context.WithTimeout(ctx, f.catalog.Timeouts().Call)
+	// A relay fails while the catalog is silent, which is no time for every node to read the whole prefix there.
+	// So a node does that only if it is in touch itself, and its relay has had as long to be.
+	c := f.catalog
+	for excused := monotonic.Now(); ctx.Err() == nil; {
+		began := monotonic.Now()
+		err := f.pull(ctx, relay)
+		if t := c.Timeouts(); err == nil || c.claims.live() != nil && !c.inTouch() {
+			excused = monotonic.Now()
+		} else if began.Sub(excused) > t.Claim/2 {
+			meanwhile, cancel := context.WithTimeout(ctx, t.Call)
 			f.follow(meanwhile)
 			cancel()
+			continue
+		}
+		if err != nil {
+			sleep.For(ctx, c.Timeouts().Election)
 		}
 	}
 }

@@ -14,6 +14,9 @@ const (
 	recentChanges = 1024
 	// restPerNode spaces the handling of changes, whose cost grows with the cluster, so that a burst of them shares a few rounds.
 	restPerNode = 200 * time.Microsecond
+	// relayedRests spaces a node's calls to its relay, to one a second at 1,000 nodes. So a start, which takes time
+	// in proportion to the size, costs each node as many at any size.
+	relayedRests = 5
 )
 
 // Rest returns how long to wait between one round of changes to a shared prefix and the next.
@@ -41,14 +44,13 @@ type change struct {
 // once this node has lost touch with the catalog, so that its caller does not take silence for calm.
 func (c *Catalog) Since(ctx context.Context, prefix string, after int64) (Changes, error) {
 	if after > 0 {
-		sleep.For(ctx, c.Rest())
+		sleep.For(ctx, relayedRests*c.Rest())
+	}
+	f, err := c.FollowShared(ctx, prefix)
+	if err != nil {
+		return Changes{}, err
 	}
 	for {
-		shared, ok := c.shared.Load(prefix)
-		if !ok {
-			return Changes{}, errs.Unavailable.Errorf("node %d does not follow %q", c.cfg.Node, prefix)
-		}
-		f := shared.(*Follower)
 		changed, hedge := f.Changed(), c.Timeouts().Hedge
 		if changes := f.Since(after); changes.Whole || len(changes.Entries) > 0 {
 			return changes, nil
@@ -65,6 +67,15 @@ func (c *Catalog) Since(ctx context.Context, prefix string, after int64) (Change
 			return Changes{}, ctx.Err()
 		}
 	}
+}
+
+// Relayed returns every key under a prefix as this node's relay has them, which may be a little old. It reports false if no relay gives them.
+func (c *Catalog) Relayed(ctx context.Context, prefix string) (Changes, bool) {
+	if c.cfg.Relay == nil {
+		return Changes{}, false
+	}
+	all, err := c.cfg.Relay(ctx, prefix, 0)
+	return all, err == nil
 }
 
 // Since returns the changes after a revision, or every key if it no longer has them all.

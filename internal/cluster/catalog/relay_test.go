@@ -7,8 +7,10 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/memnet"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog/catalogtest"
 )
@@ -86,4 +88,31 @@ func TestASharedFollowerOutlivesItsFirstCaller(t *testing.T) {
 	if relayed := must(c.Since(t.Context(), "p/", before)); relayed.Rev != rev || f.Get("p/key").Rev != rev {
 		t.Errorf("after revision %d, it has %+v and relays %+v", rev, f.Entries(), relayed)
 	}
+}
+
+func TestANodeLeavesTheCatalogAloneWhileItsRelayFailsBriefly(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		member, ctx := catalogtest.Start(t), t.Context()
+		c := catalogtest.Client(t, 0, member)
+		var mended time.Time
+		own := must(catalog.New(catalog.Config{Node: 1, Members: []catalog.Member{member}, Dial: memnet.Of(t).Dialer(),
+			Relay: func(ctx context.Context, prefix string, after int64) (catalog.Changes, error) {
+				if after > 0 && mended.IsZero() {
+					mended = time.Now().Add(time.Second)
+				}
+				if time.Now().Before(mended) {
+					return catalog.Changes{}, errs.Unavailable
+				}
+				return c.Since(ctx, prefix, after)
+			}}))
+		defer own.Close()
+		f := must(own.FollowShared(ctx, "p/"))
+		rev := must(c.Commit(ctx, nil, catalog.Put("p/key", nil)))
+		for changed := f.Changed(); f.Rev() < rev; changed = f.Changed() {
+			<-changed
+		}
+		if !own.Heard().IsZero() {
+			t.Error("the node called the catalog")
+		}
+	})
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/migration"
 	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
@@ -97,20 +98,22 @@ func Init(dir string) error {
 
 // Host does a node's duties to the catalog until it is closed.
 type Host struct {
-	cfg     Config
-	catalog *catalog.Catalog
-	peers   *rpc.Peers // its own, since it must work before there is a view
-	disks   *disks
-	node    *recovery.Node
-	view    atomic.Pointer[member.View]
-	lags    atomic.Pointer[health.Lags]
-	joined  uint64 // Roster.Restored, as Join found it
-	now     atomic.Pointer[func() time.Time]
-	isNew   bool // it started with a founder's mark
-	refused chan error
-	told    atomic.Bool   // the first founder, of leave to found
-	unsaved chan struct{} // the roster has changed
-	turn    chan struct{} // full while a node that this one relays for is joining
+	cfg      Config
+	catalog  *catalog.Catalog
+	peers    *rpc.Peers // its own, since it must work before there is a view
+	disks    *disks
+	node     *recovery.Node
+	view     atomic.Pointer[member.View]
+	hasView  chan struct{} // closed once view is set
+	lags     atomic.Pointer[health.Lags]
+	joined   uint64 // Roster.Restored, as Join found it
+	migrated bool   // as Join found the catalog
+	now      atomic.Pointer[func() time.Time]
+	isNew    bool // it started with a founder's mark
+	refused  chan error
+	told     atomic.Bool   // the first founder, of leave to found
+	unsaved  chan struct{} // the roster has changed
+	turn     chan struct{} // full while a node that this one relays for is joining
 
 	life  context.Context
 	stop  context.CancelFunc
@@ -131,7 +134,7 @@ func Open(cfg Config) (*Host, error) {
 		return nil, err
 	}
 	cfg.Members = cmp.Or[Members](cfg.Members, children{})
-	h := &Host{cfg: cfg, refused: make(chan error, 1), unsaved: make(chan struct{}, 1), turn: make(chan struct{}, 1)}
+	h := &Host{cfg: cfg, refused: make(chan error, 1), unsaved: make(chan struct{}, 1), turn: make(chan struct{}, 1), hasView: make(chan struct{})}
 	h.UseClock(time.Now)
 	_, err = os.Stat(filepath.Join(cfg.Dir, founderFile))
 	h.isNew = err == nil
@@ -233,28 +236,33 @@ func (h *Host) Catalog() *catalog.Catalog { return h.catalog }
 func (h *Host) Join(ctx context.Context) (*member.View, error) {
 	h.awaitTurn(ctx)
 	h.tasks.Go(func() { h.askAround(h.life) })
-	known := h.cfg.known()
 	var roster *catalog.Follower
 	var seated bool
+	known, own := h.cfg.known(), h.cfg.Nodes[h.cfg.Node]
+	joining := ctx
 	err := member.Persist(ctx, "waiting for the catalog", func() (err error) {
-		if _, err := h.catalog.Migrations(ctx); err != nil { // before this build writes to a later one's catalog
-			return err
-		}
-		if err := member.Seed(ctx, h.catalog, h.cfg.Nodes); err != nil {
-			return err
-		}
-		if err := member.Recall(ctx, h.catalog, known); err != nil {
-			return err
-		}
-		confirmed, err := h.node.Confirm(ctx)
+		migrations, err := h.catalog.Migrations(ctx) // before this build writes to a later one's catalog
 		if err != nil {
 			return err
 		}
-		h.joined, seated = confirmed.Restored, confirmed.Holds(h.cfg.Node)
-		if err := member.Introduce(ctx, h.catalog, h.cfg.Nodes[h.cfg.Node], h.cfg.Identity.Self().Serial); err != nil {
+		h.migrated = !slices.ContainsFunc(migration.Known, func(name string) bool { return migrations[name] != catalog.MigrationDone })
+		// One call serves all the reads up to the claim. Confirm must be what makes it, since it compares what the node knew before.
+		joining = catalog.Expecting(ctx, member.JoinKeys(own.ID)...)
+		confirmed, err := h.node.Confirm(joining)
+		if err != nil {
 			return err
 		}
-		roster, err = h.catalog.Follow(ctx, catalog.RosterKey)
+		h.joined, seated = confirmed.Restored, confirmed.Holds(own.ID)
+		if err := member.Seed(joining, h.catalog, h.cfg.Nodes); err != nil {
+			return err
+		}
+		if err := member.Recall(joining, h.catalog, known); err != nil {
+			return err
+		}
+		if err := member.Introduce(joining, h.catalog, own, h.cfg.Identity.Self().Serial); err != nil {
+			return err
+		}
+		roster, err = h.catalog.FollowShared(ctx, catalog.RosterKey)
 		return err
 	})
 	if err != nil {
@@ -264,14 +272,17 @@ func (h *Host) Join(ctx context.Context) (*member.View, error) {
 		h.disks.forgetLeftOut()
 	}
 	h.tasks.Go(func() { h.followRoster(h.life, roster) })
-	view, err := member.Join(ctx, h.catalog, h.cfg.Node, h.cfg.Identity.Self().Generation())
+	view, err := member.Join(joining, h.catalog, h.cfg.Node, h.cfg.Identity.Self().Generation())
 	if err != nil {
 		return nil, err
 	}
-	if err := member.Persist(ctx, "marking the catalog as this release's", func() error { return h.shutOutEarlierReleases(ctx) }); err != nil {
-		return nil, err
+	if !recovery.IsRecord(roster.Get(catalog.RosterKey).Value) {
+		if err := member.Persist(ctx, "marking the catalog as this release's", func() error { return h.shutOutEarlierReleases(ctx) }); err != nil {
+			return nil, err
+		}
 	}
 	h.view.Store(view)
+	close(h.hasView)
 	h.catalog.Heed(func(node int) bool { return fitToServe(node, view.Health()) })
 	h.tasks.Go(func() { h.restartWhenDue(h.life, view) })
 	h.tasks.Go(func() { h.leadOnlyIfFit(h.life, view) })
@@ -289,6 +300,9 @@ func (h *Host) Join(ctx context.Context) (*member.View, error) {
 	}
 	return view, nil
 }
+
+// JoinedMigrated reports whether the catalog had been through every migration when this node joined.
+func (h *Host) JoinedMigrated() bool { return h.migrated }
 
 // Close gives up the node's session, and then stops its member.
 func (h *Host) Close() {

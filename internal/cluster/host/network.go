@@ -36,6 +36,7 @@ func (h *Host) Routes(mux *http.ServeMux) {
 	handle(promisePath, rpc.JSON(h.node.Promise))
 	handle(relayPath, rpc.JSON(h.serveRelay))
 	handle(turnPath, rpc.JSON(h.serveTurn))
+	handle(dragPath, rpc.JSON(func(context.Context, struct{}) (int, error) { return h.node.Drag(), nil }))
 	handle(logPath, http.HandlerFunc(h.serveLog))
 	handle(foundPath, rpc.JSON(h.node.Found))
 	handle(startPath, rpc.JSON(func(ctx context.Context, c recovery.Cluster) (struct{}, error) {
@@ -90,13 +91,13 @@ func (h *Host) addr(node int) string {
 	return ""
 }
 
-// askAround finds a catalog that moved while this node was away. It asks one other node too, since all the seats
-// that it knows may be in a rack that is down. On a large cluster it asks seldom, and one seat at a time, since a silent catalog is likelier to be swamped.
+// askAround finds a catalog that moved while this node was away. It asks one other node too, since all the seats that it knows may be in a rack that is down.
+// A silent catalog may only be swamped. So a node that has a relay leaves the asking to that, and if it can't, asks one seat at a time.
 func (h *Host) askAround(ctx context.Context) {
 	for sleep.For(ctx, h.catalog.Timeouts().Lonely) {
-		if t := h.catalog.Timeouts(); time.Since(h.catalog.Heard()) > t.Lonely {
+		if time.Since(h.catalog.Heard()) > h.catalog.Timeouts().Lonely && !h.greetRelay(ctx) {
 			seats := h.Roster().Nodes()
-			if t.Slack > 1 {
+			if h.relay() != nil {
 				seats = []int{seats[rand.IntN(len(seats))]}
 			}
 			h.greetAll(ctx, append(seats, h.unseated(1)...))

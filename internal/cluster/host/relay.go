@@ -3,6 +3,7 @@ package host
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
@@ -19,6 +20,9 @@ import (
 const (
 	relayPath = rpc.Prefix + "catalog/changes"
 	turnPath  = rpc.Prefix + "catalog/turn"
+	dragPath  = rpc.Prefix + "catalog/drag"
+	// turnPatience is how many times longer a node waits for a relay that answers, but has yet to join, than for one that is silent.
+	turnPatience = 20
 	// The relays come after the nodes that are likely to have seats. At 1,000 nodes each serves 30.
 	firstRelay = recovery.MaxSeats
 	relays     = 32
@@ -59,16 +63,28 @@ func (h *Host) relay() catalog.Relay {
 	}
 }
 
-// askRelay calls this node's relay, or else its stand-in.
-func (h *Host) askRelay(ctx context.Context, path string, in, out any) (err error) {
+// askRelay calls this node's relay, or else its stand-in. The error wraps rpc.ErrUnreachable only if neither answers.
+func (h *Host) askRelay(ctx context.Context, path string, in, out any) error {
+	failure := errs.Unavailable.Errorf("this node's relay %w", rpc.ErrUnreachable)
 	for _, node := range relaysOf(h.cfg.Node) {
 		if h.peers.Suspect(node) {
-			err = errors.Join(err, errs.Unavailable.Errorf("node %d %w", node, rpc.ErrUnreachable))
-		} else if err = h.peers.Call(ctx, node, path, in, out); err == nil {
-			break
+			continue
+		}
+		if err := h.peers.Call(ctx, node, path, in, out); err == nil {
+			return nil
+		} else if !errors.Is(err, rpc.ErrUnreachable) {
+			failure = err
 		}
 	}
-	return err
+	return failure
+}
+
+// greetRelay reports whether this node's relay, or else its stand-in, has answered a greeting.
+func (h *Host) greetRelay(ctx context.Context) bool {
+	return slices.ContainsFunc(relaysOf(h.cfg.Node), func(node int) bool {
+		_, err := h.node.Call(ctx, node)
+		return err == nil
+	})
 }
 
 func (h *Host) serveRelay(ctx context.Context, after changesAfter) (catalog.Changes, error) {
@@ -77,25 +93,36 @@ func (h *Host) serveRelay(ctx context.Context, after changesAfter) (catalog.Chan
 
 // awaitTurn keeps a node from the catalog until its relay gives it a turn. When a whole cluster starts, the members
 // thus elect a leader in peace, and then take in nodes as fast as they can, and no faster.
+//
+// A relay that has yet to join is waiting for the catalog, which more callers would not help. So the node goes
+// without a turn only if its relays are silent, or after so long that they may be what is wrong.
 func (h *Host) awaitTurn(ctx context.Context) {
 	if h.relay() == nil {
 		return
 	}
-	t := h.catalog.Timeouts()
-	for began := monotonic.Now(); h.askRelay(ctx, turnPath, h.cfg.Node, nil) != nil && sleep.For(ctx, t.Hedge); {
-		if time.Since(began) > t.Call { // the relays may be gone for good
-			sleep.For(ctx, time.Duration(h.cfg.Node-firstRelay-relays)*t.Join)
+	t, began := h.catalog.Timeouts(), monotonic.Now()
+	for answered := began; time.Since(answered) <= t.Call && time.Since(began) <= turnPatience*t.Call; {
+		err := h.askRelay(ctx, turnPath, h.cfg.Node, nil)
+		if err == nil || !sleep.For(ctx, t.Hedge) {
 			return
 		}
+		if errors.Is(err, errs.Unavailable) && !errors.Is(err, rpc.ErrUnreachable) {
+			answered = monotonic.Now()
+		}
 	}
+	sleep.For(ctx, time.Duration(h.cfg.Node-firstRelay-relays)*t.Join)
 }
 
 // serveTurn answers one node at a time. The next waits until that one has joined, or seems to have failed.
 func (h *Host) serveTurn(ctx context.Context, node int) (none struct{}, err error) {
-	view := h.view.Load()
-	if view == nil {
+	select {
+	case <-h.hasView:
+	case <-time.After(h.catalog.Timeouts().Check): // its stand-in may do better
 		return none, errs.Unavailable.Errorf("node %d has not joined", h.cfg.Node)
+	case <-ctx.Done():
+		return none, ctx.Err()
 	}
+	view := h.view.Load()
 	select {
 	case h.turn <- none:
 	case <-ctx.Done():

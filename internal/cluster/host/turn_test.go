@@ -14,8 +14,9 @@ func TestARelayLetsOneNodeJoinAtATime(t *testing.T) {
 		c := membertest.New(t, 3, 1)
 		c.Stop(1)
 		c.Stop(2)
-		h := &Host{catalog: c.Catalogs[0], turn: make(chan struct{}, 1)}
+		h := &Host{catalog: c.Catalogs[0], turn: make(chan struct{}, 1), hasView: make(chan struct{})}
 		h.view.Store(c.Views[0])
+		close(h.hasView)
 		ask := func(node int, timeout time.Duration) error {
 			ctx, cancel := context.WithTimeout(t.Context(), timeout)
 			defer cancel()

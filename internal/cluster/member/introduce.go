@@ -12,6 +12,9 @@ import (
 // certificatePrefix and NODE/GENERATION hold the serial number of the first such certificate that joined.
 const certificatePrefix = "certificate/"
 
+// JoinKeys returns the keys that Seed, Recall, Introduce and Join read for a node whose record is in order.
+func JoinKeys(node int) []string { return []string{nodeKey(0), nodeKey(node), catalog.RestoredKey} }
+
 // Introduce compares a node's settings with its record, before it joins. It refuses a machine whose number has gone to another,
 // and registers one whose directory was made while the catalog was down, which withdraws the earlier certificates.
 // It records the node's rack, so that this is known whenever the node is live. serial is that of the machine's certificate.

@@ -49,7 +49,6 @@ func Gather(election time.Duration) time.Duration { return election / 4 }
 // For returns the timeouts for a number of nodes.
 func For(nodes int) Table {
 	slack := time.Duration(1 + nodes/300)
-	square := slack * slack // both a member's callers and its queue grow
 	election := 500 * time.Millisecond * slack
 	return Table{
 		Slack:       int(slack),
@@ -60,11 +59,11 @@ func For(nodes int) Table {
 		Check:       5 * election,
 		Claim:       6 * election,
 		Pin:         17*time.Second + 6*election,
-		Dial:        3 * time.Second * square,
-		FirstRedial: 25 * time.Millisecond * square * square,
-		LastRedial:  time.Second * square,
+		Dial:        3 * time.Second * slack,
+		FirstRedial: 25 * time.Millisecond * slack,
+		LastRedial:  time.Second * slack,
 		Join:        election / 50,
-		Lonely:      time.Second * square,
+		Lonely:      time.Second * slack,
 		Tick:        min(LongestTick, 250*time.Millisecond*time.Duration(1+nodes/120)),
 	}
 }

@@ -57,16 +57,20 @@ func withdrawnKey(serial string) string { return withdrawnPrefix + serial }
 // New returns the registry, after entering first if there are no accounts. That
 // is so only in a new cluster, since the last administrator cannot be removed.
 func New(ctx context.Context, c *catalog.Catalog, first api.Account) (*Registry, error) {
-	some, _, err := c.List(ctx, prefix, catalog.ListOptions{Limit: 1, KeysOnly: true})
-	if err == nil && len(some) == 0 {
-		_, err = c.Commit(ctx, []catalog.Cond{catalog.Empty(prefix)}, catalog.PutJSON(prefix+first.Name, first))
-	}
-	if err != nil && !errors.Is(err, errs.Conflict) {
+	some, err := c.Page(ctx, prefix, catalog.ListOptions{Limit: 1, KeysOnly: true, Beside: []string{decoyKey}})
+	if err != nil {
 		return nil, err
 	}
-	r := &Registry{catalog: c}
-	r.decoy, err = decoySecret(ctx, c)
-	return r, err
+	if len(some.Entries) == 0 {
+		if _, err := c.Commit(ctx, []catalog.Cond{catalog.Empty(prefix)}, catalog.PutJSON(prefix+first.Name, first)); err != nil && !errors.Is(err, errs.Conflict) {
+			return nil, err
+		}
+	}
+	if decoy := some.Beside[0]; decoy.Rev != 0 {
+		return &Registry{catalog: c, decoy: string(decoy.Value)}, nil
+	}
+	decoy, err := decoySecret(ctx, c)
+	return &Registry{catalog: c, decoy: decoy}, err
 }
 
 // Account returns a user's account, or errs.NotFound.

@@ -97,7 +97,8 @@ func Run(ctx context.Context, c Config) error {
 	defer lock.Close()
 	bySettings := rpc.NewPeers(c.ID, c.Identity, func(node int) string { return string(c.Nodes[node].Address) }).Over(c.Env.Dial)
 	defer bySettings.Close()
-	if err := c.refuseClone(ctx, bySettings, firstWitnesses); err != nil {
+	witnesses, err := c.refuseClone(ctx, bySettings, c.drawWitnesses(firstWitnesses))
+	if err != nil {
 		return err
 	}
 	if c.disks, err = c.findDisks(); err != nil {
@@ -139,7 +140,7 @@ func Run(ctx context.Context, c Config) error {
 		return n.work(working)
 	})
 	group.Go(func() error { return n.host.AwaitRefusal(working) })
-	group.Go(func() error { return c.leaveIfClone(working, bySettings) })
+	group.Go(func() error { return c.leaveIfClone(working, bySettings, witnesses) })
 	if err := group.Wait(); ctx.Err() == nil {
 		return err
 	}
@@ -219,7 +220,7 @@ func (n *node) work(ctx context.Context) (err error) {
 		Seats: func() []int { return n.host.Roster().Nodes() }, Memory: n.jobMemory(), SpillDirs: disks, Scratch: s.store.Files.Spill,
 	})
 	// With nothing to migrate, the node does not say that it serves until it serves everything.
-	if migration, err := s.store.Migrating(ctx); migration == nil && err == nil {
+	if n.host.JoinedMigrated() {
 		if err := s.openGate(ctx); err != nil {
 			return err
 		}

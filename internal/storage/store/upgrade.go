@@ -21,11 +21,14 @@ func (s *Store) Migrate(ctx context.Context) error {
 	var watching sync.WaitGroup
 	defer watching.Wait()
 	defer stop()
-	if migration, _ := s.Migrating(ctx); migration != nil { // Await meets any error
+	migration, unread := s.Migrating(ctx)
+	if migration != nil {
 		watching.Go(func() { s.WatchDisks(ctx) }) // so that no migration waits for one that has failed or hung
 	}
-	if err := s.upgrader.Await(ctx); err != nil {
-		return err
+	if migration != nil || unread != nil {
+		if err := s.upgrader.Await(ctx); err != nil {
+			return err
+		}
 	}
 	if err := s.upgrader.MigrateDisks(ctx); err != nil {
 		slog.Warn("a disk could not be migrated, and will be tried again", "error", err)

@@ -19,11 +19,6 @@ func (s *Store) GroupsSince(ctx context.Context, epoch int64) (*placement.Groups
 	if known := s.groups.Load(); known != nil && known.Epoch >= epoch {
 		return known, nil
 	}
-	// The epoch is read first, so the places are no older than it.
-	entries, err := s.Catalog.GetMany(ctx, EpochKey, PlacesKey)
-	if err != nil {
-		return nil, err
-	}
 	// All of a node's work learns of a change at once. One caller reads the records, and the rest find them read.
 	select {
 	case s.readingGroups <- struct{}{}:
@@ -32,8 +27,19 @@ func (s *Store) GroupsSince(ctx context.Context, epoch int64) (*placement.Groups
 		return nil, context.Cause(ctx)
 	}
 	known := s.groups.Load()
-	if known != nil && known.Epoch >= min(epoch, entries[0].Rev) {
+	if known != nil && known.Epoch >= epoch {
 		return known, nil
+	}
+	// The epoch is read first, so the places are no older than it.
+	entries, err := s.Catalog.GetMany(ctx, EpochKey, PlacesKey)
+	if err != nil {
+		return nil, err
+	}
+	if known != nil && known.Epoch >= entries[0].Rev {
+		return known, nil
+	}
+	if known == nil {
+		known = s.relayedGroups(ctx)
 	}
 	var records []placement.Housed
 	if known == nil || known.Rev < entries[1].Rev {
@@ -45,6 +51,31 @@ func (s *Store) GroupsSince(ctx context.Context, epoch int64) (*placement.Groups
 	groups.Epoch, groups.Rev = entries[0].Rev, entries[1].Rev
 	s.groups.Store(groups)
 	return groups, nil
+}
+
+// relayedGroups returns the places that this node's relay has, with no epoch, or nil.
+// The records are as many as the nodes, so the catalog could not send all of them to each node that starts.
+func (s *Store) relayedGroups(ctx context.Context) *placement.Groups {
+	all, ok := s.Catalog.Relayed(ctx, groupPrefix)
+	if !ok {
+		return nil
+	}
+	records := make([]placement.Housed, len(all.Entries))
+	for i, e := range all.Entries {
+		var err error
+		if records[i], err = housedIn(e); err != nil {
+			return nil // the catalog's own copy gives the error
+		}
+	}
+	return (&placement.Groups{Rev: all.Rev}).With(records)
+}
+
+// housedIn reads a group's record.
+func housedIn(e catalog.Entry) (placement.Housed, error) {
+	place := placement.Place{Rev: e.Rev}
+	g, err := placement.ParseGroup(strings.TrimPrefix(e.Key, groupPrefix))
+	err = cmp.Or(err, e.Decode(&place))
+	return placement.Housed{Group: g, Place: place}, err
 }
 
 // placesSince returns, as of one revision, the records of each first site under which one has changed, or all if none is known.
@@ -64,12 +95,11 @@ func (s *Store) placesSince(ctx context.Context, known *placement.Groups) (recor
 			if err != nil {
 				return nil, err
 			}
-			place := placement.Place{Rev: e.Rev}
-			g, err := placement.ParseGroup(strings.TrimPrefix(e.Key, groupPrefix))
-			if err := cmp.Or(err, e.Decode(&place)); err != nil {
+			record, err := housedIn(e)
+			if err != nil {
 				return nil, err
 			}
-			records = append(records, placement.Housed{Group: g, Place: place})
+			records = append(records, record)
 		}
 	}
 	return records, nil
