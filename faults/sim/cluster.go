@@ -49,6 +49,8 @@ type cluster struct {
 	tasks   sync.WaitGroup
 	// overhear, if set, is given each call to the catalog.
 	overhear atomic.Pointer[func(s step, request any)]
+	// count, if set, is given each dial, and each call of any kind.
+	count atomic.Pointer[func(s step)]
 
 	mu       sync.Mutex
 	machines []*machine
@@ -227,6 +229,9 @@ func (p *process) config() (c node.Config, err error) {
 	defer p.mu.Unlock()
 	c.Listen, c.Memory, c.Cores, c.RepairAfter, c.Tick = c.Self().Address, p.memory, 2, repairAfter, tick
 	c.Rack = p.rackOf(p.node)
+	if p.large > 0 {
+		c.Listen, c.Tick = config.Address(fmt.Sprint(":", config.DefaultPort)), 0
+	}
 	return c, nil
 }
 
@@ -237,10 +242,37 @@ func (p *process) run() error {
 	}
 	p.identity = c.Identity
 	c.Env = p.Defect.In(node.Env{
-		Dial: p.sockets.Dial, Listen: p.sockets.Listen, Intercept: p.intercept, Disk: p.openDisk, Scratch: p.scratch, Members: p,
+		Dial: p.dial, Listen: p.listen, Intercept: p.intercept, Disk: p.openDisk, Scratch: p.scratch, Members: p,
 		Machine: load.Idle{ID: uint64(p.node + 1), Cores: c.Cores, Free: 1 << 40},
 	}, p.faults.isArmed)
 	return node.Run(priority.Apart(p.asked), c)
+}
+
+// note counts a step.
+func (c *cluster) note(s step) {
+	if count := c.count.Load(); count != nil {
+		(*count)(s)
+	}
+}
+
+func (p *process) dial(ctx context.Context, addr string) (net.Conn, error) {
+	conn, err := p.sockets.Dial(ctx, addr)
+	if err == nil && p.count.Load() != nil {
+		p.mu.Lock()
+		callee := p.machines[memnet.MachineAt(addr)].process
+		p.mu.Unlock()
+		_, port, _ := net.SplitHostPort(addr) // it has been dialled
+		p.note(step{name: "dial:" + port, caller: p.node, callee: callee})
+	}
+	return conn, err
+}
+
+// listen takes an address with no host for one on the node's own machine.
+func (p *process) listen(addr string) (net.Listener, error) {
+	if strings.HasPrefix(addr, ":") {
+		addr = memnet.HostOf(p.node) + addr
+	}
+	return p.sockets.Listen(addr)
 }
 
 func (p *process) openDisk(string) segment.Disk {

@@ -245,6 +245,7 @@ func inflict[T any](ctx context.Context, in *injector, s step, f Fault, draw flo
 func (p *process) intercept(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		s := step{name: "call:" + kindOf(strings.TrimPrefix(r.URL.Path, rpc.Prefix)), caller: memnet.MachineAt(r.RemoteAddr), callee: p}
+		p.note(s)
 		if path, public := strings.CutPrefix(r.URL.Path, "/v1/"); public {
 			s.name = strings.ToLower(r.Method) + ":" + kindOf(path)
 		} else if s.caller == outside || strings.HasPrefix(r.URL.Path, checkup.Prefix) && s.name != p.Step {

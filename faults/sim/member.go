@@ -29,7 +29,7 @@ func (m *member) serve() {
 	m.group.store.Register(m.server)
 	pb.RegisterClusterServer(m.server, m)
 	pb.RegisterMaintenanceServer(m.server, m)
-	port, err := m.sockets.Listen(m.spec.Listen)
+	port, err := m.listen(m.spec.Listen)
 	if err != nil {
 		m.end()
 		return
@@ -42,6 +42,7 @@ func (m *member) answer(ctx context.Context, request any, info *grpc.UnaryServer
 	from, _ := peer.FromContext(ctx)
 	s := step{name: describe(request, info.FullMethod), caller: memnet.MachineAt(from.Addr.String()), callee: m.process}
 	s.id = func() string { return fmt.Sprint(s.caller, request) }
+	m.note(s)
 	if overhear := m.overhear.Load(); overhear != nil {
 		(*overhear)(s, request)
 	}

@@ -38,6 +38,9 @@ type Case struct {
 	Drawn int
 	// Defect is in every node, from when faults may be done. String leaves it out.
 	Defect defect.Defect
+
+	// large, if set, is the size of a cluster whose nodes listen on every interface, and work at the usual pace.
+	large int
 }
 
 // String returns what ParseCase reads.
@@ -92,6 +95,8 @@ func Enumerate(quiet Case, steps map[string]int, most int) (cases []Case) {
 // nodes returns the size of a case's cluster, which is 4 for the first seeds, and then 5 or 6. Stripes need more.
 func (c Case) nodes() int {
 	switch {
+	case c.large > 0:
+		return c.large
 	case c.Scenario == "two-nodes-at-once":
 		return 6 // so that the catalog serves without them
 	case c.Scenario == "seal-and-remove":
