@@ -66,8 +66,9 @@ $(LINT):
 
 lint-python:
 	$(PYTHON) -m ruff check
-	$(PYTHON) -m ruff format --diff python
+	$(PYTHON) -m ruff format --diff python bench/many
 	$(PYTHON) -m mypy --config-file python/pyproject.toml python/src
+	$(PYTHON) -m mypy --strict bench/many
 
 # Searches of the catalog's model. They need spin and gcc.
 MODELS := internal/cluster/recovery/model/catalog.pml internal/cluster/host/model/founding.pml internal/storage/rewrite/model/seal.pml internal/storage/rewrite/model/list/list.pml

@@ -1,6 +1,7 @@
 // Command year measures storage on a local cluster of real processes, which it makes in a directory.
 //
 //	go run ./bench/year bin/chirpdb DIR sizes [SCALE...]   commands and restarts, where scale 100 is a year's metadata
+//	go run ./bench/year bin/chirpdb DIR restart VERSIONS...  the size of the catalog, and the time of a restart
 //	go run ./bench/year bin/chirpdb DIR slow               ingest and reads beside slow clients
 //	go run ./bench/year bin/chirpdb DIR rebuild            the rates of a rebuild and of a scrub
 //	go run ./bench/year bin/chirpdb DIR sealing            jobs beside sealing, and the room that stripes take
@@ -37,11 +38,11 @@ func main() {
 		options []string
 		measure func(*site, []string)
 	}{
-		"sizes": {3, nil, sizes}, "slow": {3, nil, slow}, "upgrade": {3, nil, upgrade}, "rebuild": {6, []string{"--repair-after=6s", "--tick=200ms"}, rebuild},
+		"sizes": {3, nil, sizes}, "restart": {3, nil, restart}, "slow": {3, nil, slow}, "upgrade": {3, nil, upgrade}, "rebuild": {6, []string{"--repair-after=6s", "--tick=200ms"}, rebuild},
 		"sealing": {18, nil, sealing}, "decoding": {18, []string{"--repair-after=8s"}, decoding}, "losses": {18, []string{"--repair-after=6s"}, threeLosses}, "long": {75, nil, longSeal},
 	}
 	if len(os.Args) < 4 || modes[os.Args[3]].nodes == 0 {
-		log.Fatal("usage: year PROGRAM DIR sizes|slow|rebuild|sealing|decoding|long|losses|upgrade")
+		log.Fatal("usage: year PROGRAM DIR sizes|restart|slow|rebuild|sealing|decoding|long|losses|upgrade")
 	}
 	mode := modes[os.Args[3]]
 	s := start(must(filepath.Abs(os.Args[1])), must(filepath.Abs(os.Args[2])), mode.nodes, mode.options...)
