@@ -5,7 +5,11 @@
 // gathers the reports of many nodes for the planner.
 package load
 
-import "github.com/kestrel-ridge/chirpdb/internal/api"
+import (
+	"slices"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+)
 
 // Report is one node's state. Rates describe the node when nothing else runs
 // on it, and the shares say how much of that can be had now.
@@ -90,3 +94,18 @@ func FileShare(r Rates) float64 { return DiskPass * (1 - r.Carried) }
 // RequestPass is the processor time of one end of a request between nodes, in
 // bytes through a socket. Both are dear where traffic goes through tunnels.
 const RequestPass = 192 << 10
+
+// Hogged returns the nodes on which new work would get less than half the share of the processors that it would on most.
+func Hogged(reports []Report) (nodes []int) {
+	shares := make([]float64, len(reports))
+	for i := range reports {
+		shares[i] = reports[i].CPU
+	}
+	slices.Sort(shares)
+	for i := range reports {
+		if reports[i].CPU < shares[len(shares)/2]/2 {
+			nodes = append(nodes, reports[i].Node)
+		}
+	}
+	return nodes
+}

@@ -35,9 +35,9 @@ type admitter struct {
 		jobs   map[string]*entry
 		caches *admit.Caches
 		lag    admit.Lag
-		// slowDisks is plan.SlowDisks, as it was when surveyed.
-		slowDisks []int
-		surveyed  time.Time
+		// slowDisks is plan.SlowDisks, and hogged is load.Hogged, as they were when surveyed.
+		slowDisks, hogged []int
+		surveyed          time.Time
 	}
 }
 
@@ -279,14 +279,18 @@ func (a *admitter) appoint(ctx context.Context, r *record, lost int) error {
 		slog.Warn("replacing a job's driver", "job", r.ID, "driver", lost)
 		r.Epoch++
 	}
+	a.mu.Lock()
 	r.Driver = a.pickDriver(r.Driver, lost)
+	a.mu.Unlock()
 	return a.save(ctx, r, a.fence)
 }
 
 // pickDriver prefers the node that took the submission, since it has the manifest and the
 // waiting client. But not this one: losing both roles at once would add an election to the takeover.
+// Nor a hogged one, on which every call of the job would wait. The lock must be held.
 func (a *admitter) pickDriver(asker, lost int) int {
-	barred := slices.Concat([]int{lost, a.Peers.Self()}, a.Spared())
+	a.survey()
+	barred := slices.Concat([]int{lost, a.Peers.Self()}, a.Spared(), a.mu.hogged)
 	unfit := func(node int) bool { return slices.Contains(barred, node) || !a.reachable(node) }
 	if !unfit(asker) {
 		return asker

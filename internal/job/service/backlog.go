@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/load"
 	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
 )
 
@@ -44,8 +45,14 @@ func (s *Service) serveReport(_ context.Context, left workLeft) (slowDisks []int
 		e.Written, e.heard = left.Written, monotonic.Now()
 		a.nudge()
 	}
-	if time.Since(a.mu.surveyed) > time.Second {
-		a.mu.slowDisks, a.mu.surveyed = plan.SlowDisks(a.Picture.Cached(a.up()), a.Spared()), monotonic.Now()
-	}
+	a.survey()
 	return a.mu.slowDisks, nil
+}
+
+// survey brings slowDisks and hogged up to date, once a second at most. The lock must be held.
+func (a *admitter) survey() {
+	if time.Since(a.mu.surveyed) > time.Second {
+		reports := a.Picture.Cached(a.up())
+		a.mu.slowDisks, a.mu.hogged, a.mu.surveyed = plan.SlowDisks(reports, a.Spared()), load.Hogged(reports), monotonic.Now()
+	}
 }

@@ -93,8 +93,8 @@ func newClusterUnder(ctx context.Context, t *testing.T, machines []load.Config, 
 			Clock: agreed, Seats: func() []int { return nil }, Memory: memory, SpillDirs: []string{t.TempDir()},
 		})
 		s.life, s.end = context.WithCancel(context.WithoutCancel(ctx))
-		picture.Routes(link.Mux)
 		jobs := http.NewServeMux()
+		picture.Routes(jobs)
 		store.Routes(jobs)
 		s.Routes(jobs)
 		link.Mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
