@@ -17,7 +17,7 @@ import pytest
 from numpy.testing import assert_array_equal
 
 import chirpdb
-from chirpdb import connection, withdrawals
+from chirpdb import connection, hedge, withdrawals
 from chirpdb.cluster import LASTING
 
 
@@ -277,3 +277,28 @@ def test_a_connection_that_acknowledges_nothing_is_given_up(cluster, monkeypatch
         with pytest.raises(connection.Unreachable):
             nodes.send(nodes._addresses[0], "GET", "/v1/health")
         assert len(probes) < 5
+
+
+def test_a_call_leaves_a_paused_node_without_waiting_out_its_silence(cluster, name, noise, monkeypatch):
+    data, pid = noise(1 << 12), cluster.pid(1)
+    monkeypatch.setattr(connection, "QUIET", 1000)
+    with chirpdb.connect(cluster.directory) as db, chirpdb.connect(cluster.directory) as unconnected:
+        stored = db.ingest(name, data)
+        unconnected.list(), unconnected.close()
+        db._cluster.send(db._cluster._addresses[1], "GET", "/v1/health")
+        os.kill(pid, signal.SIGSTOP)
+        try:
+            for client in db, unconnected:
+                client._cluster._home = 1
+                assert_array_equal(client.signal(stored.name)[:, 0, 0], data)
+        finally:
+            os.kill(pid, signal.SIGCONT)
+            cluster.start()
+
+
+def test_no_call_leaves_its_node_while_every_node_is_as_slow():
+    hedges = hedge.Hedges(lambda _: time.sleep(0.2))
+    hedges.answering = lambda: {"one", "another"}
+    for looks in range(1, 12):
+        assert not hedges.is_due("one", looks * hedge.LOOK)
+        time.sleep(hedge.LOOK)

@@ -72,6 +72,7 @@ class Cluster:
             raise errors.NotFound(f"the credentials in {directory} lack a node asked for: they list {listed}")
         self._home = random.choice(self.nodes)
         self._suspect_until: dict[int, float] = {}
+        self.connections.hedges.answering = self.answering
         self._refreshed = time.monotonic() if via is None else math.inf
 
     def __reduce__(self) -> tuple[Any, ...]:

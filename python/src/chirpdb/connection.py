@@ -1,6 +1,7 @@
 """HTTPS connections to single nodes, which tell a busy node from a dead one."""
 
 import http.client
+import itertools
 import json
 import os
 import socket
@@ -8,14 +9,17 @@ import ssl
 import struct
 import sys
 import time
+from _thread import start_new_thread
 from collections import defaultdict, deque
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, closing, contextmanager, suppress
+from functools import partial
 from pathlib import Path
+from queue import Empty, SimpleQueue
 from threading import Semaphore
 from typing import Any, cast
 
-from . import __version__, errors, founding
+from . import __version__, errors, founding, hedge
 
 # A node that has been silent this many seconds is asked, on another connection, whether it lives.
 QUIET = 2.0
@@ -43,10 +47,16 @@ Withdrawn = dict[str, int]
 Body = Sequence[bytes | memoryview]
 # Called every few seconds of a request at least. It may raise, to give the request up.
 Check = Callable[[], None] | None
+# Called at each look during a silence, with its seconds. It may raise, to leave for another node.
+OnSilence = Callable[[float], None] | None
 
 
 class Unreachable(errors.Unavailable):
     """The node gave no answer at all."""
+
+
+class Late(Unreachable):
+    """The node has fallen silent while another answers, so the call has left it."""
 
 
 class _PatientSocket(ssl.SSLSocket):
@@ -55,9 +65,23 @@ class _PatientSocket(ssl.SSLSocket):
     lives: Callable[[], bool]
     # Called before each try to send or to read.
     check: Check = None
+    _on_silence: OnSilence = None
 
-    def _is_final(self, silence: TimeoutError) -> bool:
-        """A timeout with an errno is the kernel's, whose probes of an idle connection have gone unanswered."""
+    def watch(self, on_silence: OnSilence) -> None:
+        """Prepare for a call, which looks much more often if it may leave."""
+        if bool(on_silence) != bool(self._on_silence):
+            self.settimeout(hedge.LOOK if on_silence else QUIET)
+        self._on_silence = on_silence
+
+    def _is_final(self, silence: TimeoutError, looks: int) -> bool:
+        """Judge a timeout, which so many others have just preceded.
+
+        One with an errno is the kernel's, whose probes of an idle connection have gone unanswered.
+        """
+        if self._on_silence and not silence.errno:
+            self._on_silence((looks + 1) * hedge.LOOK)
+            if (looks + 1) % round(QUIET / hedge.LOOK):
+                return False
         return bool(silence.errno) or self._unacknowledged() or not self.lives()
 
     def _unacknowledged(self) -> bool:
@@ -69,39 +93,40 @@ class _PatientSocket(ssl.SSLSocket):
         return bool(in_flight and window and milliseconds > STALLED * 1000)
 
     def read(self, *args: Any) -> Any:
-        while True:
+        for looks in itertools.count():
             if self.check:
                 self.check()
             try:
                 return super().read(*args)
             except TimeoutError as silence:
-                if self._is_final(silence):
+                if self._is_final(silence, looks):
                     raise
 
     def fill(self, into: memoryview) -> None:
         """Read straight from TLS. It gives only 16 KiB a call, so the layers of a file object would be dear."""
-        read, at, size = super().read, 0, len(into)
+        read, at, size, looks = super().read, 0, len(into), 0
         while at < size:
             if self.check:
                 self.check()
             try:
                 count = read(size - at, into[at:])
             except TimeoutError as silence:
-                if self._is_final(silence):
+                if self._is_final(silence, looks):
                     raise
+                looks += 1
                 continue
             if not count:
                 raise http.client.IncompleteRead(b"", size - at)
-            at += count  # type: ignore[operator]
+            at, looks = at + count, 0  # type: ignore[operator]
 
-    def send(self, *args: Any) -> int:
-        while True:
+    def send(self, *args: Any) -> Any:
+        for looks in itertools.count():
             if self.check:
                 self.check()
             try:
                 return super().send(*args)
             except TimeoutError as silence:
-                if self._is_final(silence):
+                if self._is_final(silence, looks):
                     raise
 
 
@@ -145,6 +170,7 @@ class Connections:
         self._idle: defaultdict[tuple[int, str], deque[_Connection]] = defaultdict(deque)
         # The nodes that are down, slow or flapping, by the latest reply.
         self.unsound: frozenset[int] = frozenset()
+        self.hedges = hedge.Hedges(self._ping)
 
     def close(self) -> None:
         """Close the connections that are not in use."""
@@ -195,16 +221,16 @@ class Connections:
         Without `keep`, the reply may be left unread, and the caller must close the socket.
         """
         idle = self._idle[os.getpid(), address]
+        on_silence = None
+        if path != WITHDRAWN_PATH and self.hedges.covers(method, path):
+            on_silence = partial(self._leave_if_late, address)
+        connection = None
         try:
-            connection = idle.pop()
-        except IndexError:
-            connection = _Connection(address, self._tls, self._withdrawn, lambda: self._lives(address))
-        try:
-            if connection.sock is None:
-                connection.connect()
+            connection = self._connection(address, idle, on_silence)
             connection.admit()
             stream = cast(_PatientSocket, connection.sock)
             stream.check = check
+            stream.watch(on_silence)
             headers = {"Content-Length": str(sum(map(len, body))), founding.HEADER: self._founding.known}
             headers["Chirpdb-Release"] = __version__  # so that later nodes can refuse this package if it is too old
             # A node that refuses a batch hangs up without reading it all, but has said why.
@@ -218,7 +244,8 @@ class Connections:
                         self.unsound = frozenset(json.loads(reply.getheader("Chirpdb-Avoid", "[]")))
                     yield reply, stream
         except BaseException as cause:
-            connection.close()
+            if connection:
+                connection.close()
             if not isinstance(cause, OSError | http.client.HTTPException):
                 raise
             idle.clear()  # whatever broke this one has broken them too
@@ -228,6 +255,43 @@ class Connections:
             idle.append(connection)
         if failure is not None:
             raise failure
+
+    def _connection(self, address: str, idle: deque[_Connection], on_silence: OnSilence) -> _Connection:
+        """Take an idle connection, or make one. If the call leaves meanwhile, the handshake serves a later one."""
+        failures: SimpleQueue[Exception | None] = SimpleQueue()
+
+        def connect() -> None:
+            connection = _Connection(address, self._tls, self._withdrawn, lambda: self._lives(address))
+            try:
+                connection.connect()
+            except Exception as failure:
+                connection.close()
+                failures.put(failure)
+            else:
+                idle.append(connection)
+                failures.put(None)
+
+        while True:
+            with suppress(IndexError):
+                if (connection := idle.pop()).sock is not None:
+                    return connection
+                continue  # the node had closed it
+            start_new_thread(connect, ())
+            for looks in itertools.count(1):
+                with suppress(Empty):
+                    if failure := failures.get(timeout=hedge.LOOK):
+                        raise failure
+                    break
+                if on_silence:
+                    on_silence(looks * hedge.LOOK)
+
+    def _leave_if_late(self, address: str, silent: float) -> None:
+        if self.hedges.is_due(address, silent):
+            raise Late(f"{address}: it has stopped answering")
+
+    def _ping(self, address: str) -> None:
+        with self._request(address, "GET", WITHDRAWN_PATH, ()) as (reply, _):
+            reply.read()
 
     def _forget_failure(self) -> None:
         """Empty this thread's queue of OpenSSL errors, as making any TLS object does.
