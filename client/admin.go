@@ -53,7 +53,7 @@ func (c *Client) sqlURL(ctx context.Context, format func(...config.Address) (str
 	var first int
 	err := c.retry(ctx, brief, anyNode, func(node int) error {
 		first = node
-		return c.send(ctx, node, get("/v1/health"), &struct{}{})
+		return c.at(ctx, node, exchange{http.MethodGet, "/v1/health", nil, discard})
 	})
 	if err != nil {
 		return "", err

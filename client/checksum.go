@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"hash/crc32"
+	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 )
@@ -20,9 +21,9 @@ type checked struct {
 func withChecksum(samples []byte) checked { return checked{samples, crc32.ChecksumIEEE(samples)} }
 
 // sendChecked makes one attempt to post some samples, after the line that describes them.
-func (c *Client) sendChecked(ctx context.Context, node int, path string, line []byte, s checked) error {
+func (c *Client) sendChecked(ctx context.Context, node int, path string, line []byte, s checked, usual time.Duration) error {
 	r := post(path, nil).with("line_crc32", crc32.ChecksumIEEE(line)).with("crc32", s.crc)
-	err := c.send(ctx, node, r, &struct{}{}, line, s.samples)
+	err := c.hedged(ctx, node, usual, exchange{r.method, r.path, [][]byte{line, s.samples}, discard})
 	if errors.Is(err, errs.Unavailable) && crc32.ChecksumIEEE(s.samples) != s.crc {
 		return errSpoilt
 	}

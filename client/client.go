@@ -3,7 +3,8 @@
 // Any node answers any call. A call goes to the node that last answered, and
 // moves on if that one is down, falls silent for two seconds, has lost touch
 // with the rest, or is said by them to be slow or flapping.
-// Every call is safe to repeat, so that is done unasked.
+// Every call is safe to repeat, so that is done unasked. Reads, batches and
+// submissions are made of a second node as soon as the first is late.
 package client
 
 import (
@@ -135,7 +136,7 @@ const anyNode = -1
 // not been tried, or else any; never a silent one before one that is not, and among equals a sound one.
 func (c *Client) choose(preferred int, tried map[int]bool) int {
 	good := func(node int) bool {
-		return c.address(node) != "" && !tried[node] && !c.peers.Suspect(node) && !c.peers.unsound(node)
+		return c.address(node) != "" && !tried[node] && !c.isQuiet(node) && !c.peers.unsound(node)
 	}
 	if good(preferred) {
 		return preferred
@@ -150,7 +151,7 @@ func (c *Client) choose(preferred int, tried map[int]bool) int {
 		if tried[node] {
 			r += 2
 		}
-		if c.peers.Suspect(node) {
+		if c.isQuiet(node) {
 			r += 4
 		}
 		return r
@@ -248,17 +249,22 @@ func (c *Client) send(ctx context.Context, node int, r request, out any, samples
 		}
 		body = append([][]byte{append(text, '\n')}, samples...)
 	}
-	reply, err := c.peers.Do(ctx, node, r.method, r.path, body...)
-	if err != nil {
-		return err
+	x := exchange{r.method, r.path, body, func(reply *rpc.Reply) error {
+		text, err := io.ReadAll(reply)
+		if err != nil {
+			return err
+		}
+		return json.Unmarshal(text, out)
+	}}
+	if r.method == http.MethodGet || slices.Contains(hedgedPosts, r.path) {
+		return c.hedged(ctx, node, 0, x)
 	}
-	defer reply.Close()
-	text, err := io.ReadAll(reply)
-	if err != nil {
-		return err
-	}
-	return json.Unmarshal(text, out)
+	return c.at(ctx, node, x)
 }
+
+// hedgedPosts are the changes that a recorder or a job waits for. Two nodes may work on one at once, and
+// give the same answer. How long they take depends on what is asked, so only silence makes them late.
+var hedgedPosts = []string{"/v1/jobs", "/v1/explain", "/v1/ingest", "/v1/ingest/close"}
 
 // with returns a request with one more parameter in its query.
 func (r request) with(name string, value any) request {

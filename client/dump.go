@@ -173,7 +173,7 @@ func (c *Client) sendPieces(ctx context.Context, in *dump.Reader, load api.Load,
 				defer samples.Release()
 				piece := withChecksum(samples.Bytes) // until now, the dump's own checksum has guarded them
 				return pace.deliver(ctx, load.Route[index%len(load.Route)], p.Size, func(ctx context.Context, node int) error {
-					return c.sendChecked(ctx, node, fmt.Sprintf("/v1/load/piece?load=%s&index=%d", load.ID, index), line, piece)
+					return c.sendChecked(ctx, node, fmt.Sprintf("/v1/load/piece?load=%s&index=%d", load.ID, index), line, piece, pace.usual(p.Size))
 				})
 			})
 			done += p.Size

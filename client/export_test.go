@@ -11,3 +11,6 @@ func KnownNodes(c *Client) []int { return c.nodes() }
 func (c *Client) SetHome(node int) { c.home.Store(int64(node)) }
 
 func (c *Client) Suspects(node int) bool { return c.peers.Suspect(node) }
+
+// Hedged counts the calls that have turned from a silent node.
+func (c *Client) Hedged() int64 { return c.peers.Hedges().Silent }

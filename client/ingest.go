@@ -457,14 +457,15 @@ func (in *ingest) read(from, samples int64) (batch, error) {
 func (in *ingest) put(ctx context.Context, b batch) error {
 	defer b.buffer.Release()
 	best := in.Route[b.Index%int64(len(in.Route))]
+	usual := in.pace.usual(int64(len(b.samples)))
 	if b.Again != nil {
-		best = in.Route[0] // each rewrites the version, and one node can take them in turn
+		best, usual = in.Route[0], 0 // each rewrites the version, and one node can take them in turn
 	}
 	line, _ := json.Marshal(b.Batch) // it has no floats
 	line = append(line, '\n')
 	err := in.window.within(ctx, func() error {
 		return in.pace.deliver(ctx, best, int64(len(b.samples)), func(ctx context.Context, node int) error {
-			return in.sendChecked(ctx, node, "/v1/ingest/batch", line, b.checked)
+			return in.sendChecked(ctx, node, "/v1/ingest/batch", line, b.checked, usual)
 		})
 	})
 	if errors.Is(err, errSpoilt) && in.source.Meta.Samples > 0 && !b.reread { // a stream can't be read again

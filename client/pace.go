@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/hedge"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
 )
@@ -39,6 +40,7 @@ var errLagging = errors.New("other nodes take batches much sooner")
 type pace struct {
 	client *Client
 	parts  *semaphore.Weighted
+	times  hedge.Times
 
 	mu    sync.Mutex
 	nodes map[int]*nodePace
@@ -75,17 +77,26 @@ func (p *pace) deliver(ctx context.Context, best int, size int64, send func(ctx 
 // before the reply counts, since a node may first fetch rows over its slow link. A small reply says nothing of a link's speed.
 func (p *pace) receive(ctx context.Context, best int, size int64, path string, take func(*rpc.Reply) error) error {
 	fetch := func(ctx context.Context, node int) error {
-		reply, err := p.client.peers.Do(ctx, node, http.MethodGet, path)
-		if err != nil {
-			return err
-		}
-		defer reply.Close()
-		return take(reply)
+		return p.client.hedged(ctx, node, p.usual(size), exchange{http.MethodGet, path, nil, take})
 	}
 	if size <= overhead {
-		return p.client.retry(ctx, reading, p.route(best), func(node int) error { return fetch(ctx, node) })
+		return p.client.retry(ctx, reading, p.route(best), func(node int) error {
+			return p.timed(size, func() error { return fetch(ctx, node) })
+		})
 	}
 	return p.inTurn(ctx, best, size, fetch)
+}
+
+// usual returns when a transfer of some size is late, or zero if that is not yet known.
+func (p *pace) usual(size int64) time.Duration { return p.times.Late(size, leastHedge, 0) }
+
+func (p *pace) timed(size int64, transfer func() error) error {
+	began := time.Now()
+	err := transfer()
+	if err == nil {
+		p.times.Note(size, time.Since(began))
+	}
+	return err
 }
 
 // inTurn fetches a part once it is among the first mostParts. The wait does not count as a node's lag.
@@ -143,7 +154,7 @@ func (p *pace) watch(ctx context.Context, a *attempt, send func(ctx context.Cont
 			}
 		}
 	}()
-	err := send(ctx, a.node)
+	err := p.timed(a.size, func() error { return send(ctx, a.node) })
 	if p.end(a, err == nil); err != nil && errors.Is(context.Cause(ctx), errLagging) {
 		return errLagging
 	}

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
@@ -39,9 +40,10 @@ func Routes(mux *http.ServeMux, wall func() time.Time) {
 
 // Clock is one node's view of the cluster's time. It is safe for concurrent use.
 type Clock struct {
-	wall   func() time.Time
-	others func() []int // the nodes to ask, best first
-	ask    func(ctx context.Context, node int) (time.Time, error)
+	reachable atomic.Pointer[func(node int) bool]
+	wall      func() time.Time
+	others    func() []int // the nodes to ask, best first
+	ask       func(ctx context.Context, node int) (time.Time, error)
 
 	mu struct {
 		sync.Mutex
@@ -54,27 +56,32 @@ type Clock struct {
 
 // New returns a clock that follows wall, this machine's time, until it has heard from another node.
 func New(wall func() time.Time, peers *rpc.Peers, members *member.View) *Clock {
-	return &Clock{
-		wall:   wall,
-		others: func() []int { return panel(peers, members) },
+	c := &Clock{
+		wall: wall,
 		ask: func(ctx context.Context, node int) (t time.Time, err error) {
 			err = peers.Call(ctx, node, path, struct{}{}, &t)
 			return t, err
 		},
 	}
+	c.Heed(members.Live)
+	c.others = func() []int { return panel(members, *c.reachable.Load()) }
+	return c
 }
 
+// Heed has the clock ask first the nodes that are reachable. Until then it goes by their leases.
+func (c *Clock) Heed(reachable func(node int) bool) { c.reachable.Store(&reachable) }
+
 // panel lists the nodes to ask, those likely to answer first.
-func panel(peers *rpc.Peers, members *member.View) []int {
+func panel(members *member.View, reachable func(node int) bool) []int {
 	nodes := members.Nodes()
 	var ring []int
 	for node := range nodes {
-		if node == peers.Self() || members.Addr(node) != "" {
+		if node == members.Self() || members.Addr(node) != "" {
 			ring = append(ring, node)
 		}
 	}
 	slices.SortStableFunc(ring, func(a, b int) int { return cmp.Compare(nodes[a].Rack, nodes[b].Rack) })
-	return panelIn(ring, peers.Self(), func(node int) bool { return node != peers.Self() && (!members.Live(node) || peers.Suspect(node)) })
+	return panelIn(ring, members.Self(), func(node int) bool { return node != members.Self() && !reachable(node) })
 }
 
 // panelIn spreads a panel over all of a ring, unless that would include a node which is out. It is then spread over the rest.

@@ -6,7 +6,6 @@ import (
 	"io"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
@@ -145,7 +144,7 @@ func (l listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	s, err := newSocket(tcp, timeouts.LongestTick, new(atomic.Bool))
+	s, err := newSocket(tcp, timeouts.LongestTick, new(hearing))
 	if err != nil {
 		return nil, err
 	}

@@ -96,6 +96,13 @@ func (l *line) connection(addr string) *dialled {
 	return l.current
 }
 
+// isOpen reports whether a call would probably need no handshake.
+func (l *line) isOpen() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.current != nil && !l.current.dialling() && l.current.err == nil
+}
+
 // drop closes a connection, unless it has been replaced.
 func (l *line) drop(d *dialled) {
 	l.mu.Lock()

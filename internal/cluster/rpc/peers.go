@@ -4,7 +4,8 @@
 // Calls have no deadline, since a busy node may take long and still be the
 // best one to wait for. Instead each peer is watched while calls to it are
 // open, and they fail when it falls silent. That is this node's own view, so it
-// is right for one-way and partial cuts too.
+// is right for one-way and partial cuts too. A call that another node could answer
+// turns to that one much sooner (hedge.go).
 //
 // Between nodes on one machine, large bodies are lent and not sent (housemate.go).
 package rpc
@@ -25,6 +26,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs/httperr"
+	"github.com/kestrel-ridge/chirpdb/internal/base/hedge"
 	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/timeouts"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/trust"
@@ -45,6 +47,8 @@ type Peers struct {
 	addr     func(node int) string
 	peers    sync.Map // node number to *peer
 	wire     atomic.Int64
+	pings    hedge.Times
+	budget   hedge.Budget
 	plate    net.Listener // nil unless it lends to housemates
 	port     string       // on which it then serves
 	closing  context.Context
@@ -55,6 +59,9 @@ type Peers struct {
 // addr gives a node's present host:port, or "" if there is no such node.
 func NewPeers(self int, id *trust.Identity, addr func(node int) string) *Peers {
 	p := &Peers{timeouts: func() timeouts.Table { return timeouts.For(0) }, dial: DialTCP, self: self, id: id, addr: addr}
+	if self >= 0 {
+		p.budget.Fill()
+	}
 	p.closing, p.close = context.WithCancel(context.Background())
 	return p
 }
@@ -242,6 +249,7 @@ func (to *peer) send(ctx context.Context, via http.RoundTripper, id, method, pat
 		request.Header.Set(ticketHeader, body.ticket)
 	}
 	stampDue(ctx, request.Header)
+	stampHurry(ctx, request.Header)
 	stampOrigin(to.from.id, request.Header)
 	response, err := via.RoundTrip(request)
 	if err == nil {
@@ -292,6 +300,8 @@ var ErrUnreachable = errors.New("is out of reach")
 func (to *peer) failed(ctx context.Context, err error) error {
 	if cause := context.Cause(ctx); errors.Is(cause, errSilent) {
 		err = cause
+	} else if errors.Is(cause, errHurried) {
+		return errs.Unavailable.Errorf("node %d %w: %s", to.node, ErrUnreachable, cause.Error())
 	} else if cause != nil {
 		return ctx.Err()
 	}

@@ -84,7 +84,7 @@ func Serve(ctx context.Context, l net.Listener, id *trust.Identity, handler http
 			case r.URL.Path != pingPath:
 				defer calls.track(r)()
 				if peer.IsNode {
-					r = withDue(r)
+					r = withHurry(withDue(r))
 				}
 				handler.ServeHTTP(w, r)
 			}

@@ -41,7 +41,7 @@ type keptAlive interface {
 type socket struct {
 	net.Conn
 	raw   syscall.RawConn // nil if the connection is not the kernel's
-	heard *atomic.Bool    // set whenever bytes arrive
+	heard *hearing
 
 	in     *[batchRoom]byte // TLS reads one at a time
 	unread []byte
@@ -59,7 +59,7 @@ type socket struct {
 	}
 }
 
-func newSocket(c net.Conn, tick time.Duration, heard *atomic.Bool) (*socket, error) {
+func newSocket(c net.Conn, tick time.Duration, heard *hearing) (*socket, error) {
 	if c, ok := c.(keptAlive); ok {
 		_ = c.SetKeepAliveConfig(keepAlive(tick)) // fails only if already closed, which the first read reports
 	}
@@ -78,7 +78,9 @@ func newSocket(c net.Conn, tick time.Duration, heard *atomic.Bool) (*socket, err
 func (s *socket) Read(p []byte) (int, error) {
 	if s.raw == nil {
 		n, err := s.Conn.Read(p)
-		s.heard.CompareAndSwap(false, n > 0)
+		if n > 0 {
+			s.heard.note()
+		}
 		return n, err
 	}
 	if len(s.unread) == 0 {
@@ -119,7 +121,7 @@ func (s *socket) fill() error {
 	if len(s.unread) == 0 {
 		return io.EOF
 	}
-	s.heard.Store(true)
+	s.heard.note()
 	return nil
 }
 

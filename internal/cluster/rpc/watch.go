@@ -42,7 +42,9 @@ type peer struct {
 	line      *line           // for Call
 	spare     *line           // see spare.go
 	turns     turns           // to add a connection to transport
-	heard     atomic.Bool
+	heard     hearing
+	lateUntil atomic.Uint64 // it has been heard so many times: see sound.go
+	sounding  atomic.Bool
 	suspect   atomic.Bool
 	process   atomic.Int64           // 0 unless this node can read its memory
 	borrows   atomic.Bool            // its last reply said that it can read this node's
@@ -122,7 +124,12 @@ func (to *peer) watched(ctx context.Context) (context.Context, *call, func()) {
 	defer to.mu.Unlock()
 	to.mu.calls[c] = struct{}{}
 	to.startWatching()
+	stop := func() {}
+	if isHurried(ctx) && to.node != to.from.self {
+		stop = to.from.WhenLate(to.node, Patience{}, func() { cancel(errHurried) })
+	}
 	return ctx, c, func() {
+		stop()
 		cancel(nil)
 		to.mu.Lock()
 		defer to.mu.Unlock()
@@ -200,6 +207,6 @@ func (to *peer) judge(silent, limit int) bool {
 			to.hangUp()
 		}
 	}
-	to.mu.watching = len(to.mu.calls) > 0 || to.suspect.Load()
+	to.mu.watching = len(to.mu.calls) > 0 || to.isQuiet()
 	return to.mu.watching
 }

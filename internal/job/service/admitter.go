@@ -249,7 +249,7 @@ func (a *admitter) supervise(ctx context.Context, first record) {
 			order := appointment{r, r.rev, silent}
 			lost, silent = -1, -1
 			var committed bool
-			if err = a.callWhileUp(ctx, r.Driver, drivePath, order, &committed); err != nil {
+			if err = a.callWhileUp(r.hurry(ctx), r.Driver, drivePath, order, &committed); err != nil {
 				if lost = r.Driver; errors.Is(err, rpc.ErrUnreachable) {
 					silent = lost
 				}
@@ -291,7 +291,7 @@ func (a *admitter) appoint(ctx context.Context, r *record, lost int) error {
 func (a *admitter) pickDriver(asker, lost int) int {
 	a.survey()
 	barred := slices.Concat([]int{lost, a.Peers.Self()}, a.Spared(), a.mu.hogged)
-	unfit := func(node int) bool { return slices.Contains(barred, node) || !a.reachable(node) }
+	unfit := func(node int) bool { return slices.Contains(barred, node) || !a.Store.Files.Prompt(node) }
 	if !unfit(asker) {
 		return asker
 	}

@@ -114,7 +114,7 @@ func (s *Service) driverFor(r *record) *driver {
 	if old != nil {
 		old.cancel()
 	}
-	ctx, cancel := context.WithCancel(s.life)
+	ctx, cancel := context.WithCancel(r.hurry(s.life))
 	d := &driver{
 		Service: s, id: r.ID, epoch: r.Epoch, record: r, history: dispatch.History{Serial: int64(r.Epoch) << 40},
 		submitted: s.Clock.Local(r.Submitted), cancel: cancel, done: make(chan struct{}), published: make(chan struct{}),

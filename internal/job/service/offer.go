@@ -8,6 +8,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
 	"github.com/kestrel-ridge/chirpdb/internal/job/admit"
 	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
 )
@@ -54,12 +55,13 @@ type verdict struct {
 	Full *errs.Error `json:"full,omitempty"`
 }
 
-// offer asks the admitter. Between admitters it answers from the catalog, and starts nothing.
+// offer asks the admitter. Between admitters it answers from the catalog, and starts only a short job whose admitter is silent.
 func (s *Service) offer(ctx context.Context, r *record, why purpose) (v verdict, err error) {
 	o := offer{r.ID, r.User, r.Submitted, r.Alternatives, s.Peers.Self(), why, bulk(r.Job)}
-	asking, cancel := context.WithTimeout(ctx, offerTimeout)
+	asking, cancel := context.WithTimeout(rpc.Hurried(ctx, true), offerTimeout)
 	defer cancel()
-	if s.askAdmitter(asking, offerPath, o, &v) == nil {
+	failure := s.askAdmitter(asking, offerPath, o, &v)
+	if failure == nil {
 		return v, nil
 	}
 	var jobs []*admit.Job
@@ -75,7 +77,11 @@ func (s *Service) offer(ctx context.Context, r *record, why purpose) (v verdict,
 			queued.add(other.User, bulk(other.Job))
 		}
 	}
-	return o.consider(o.demand(jobs, new(admit.Lag).Advance(s.Clock.Now(), jobs)), jobs, queued, s.cluster()), nil
+	v = o.consider(o.demand(jobs, new(admit.Lag).Advance(s.Clock.Now(), jobs)), jobs, queued, s.cluster())
+	if why == toQueue && v.Full == nil && v.Grant != nil && s.mayStartAlone(o.Alternatives.Length(), failure) {
+		v.Started, v.Driver = s.Clock.Now(), o.Driver
+	}
+	return v, nil
 }
 
 // demand returns an offered job, with its deadline.
@@ -129,8 +135,10 @@ func (s *Service) serveOffer(_ context.Context, o offer) (verdict, error) {
 
 func (s *Service) askAdmitter(ctx context.Context, path string, in, out any) error {
 	node, ok := s.Members.Leader(admission)
-	if !ok || !s.reachable(node) {
+	if !ok {
 		return errs.Unavailable.Errorf("no node is admitting jobs")
+	} else if !s.reachable(node) {
+		return errs.Unavailable.Errorf("node %d, which admits jobs, %w", node, rpc.ErrUnreachable)
 	}
 	return s.Peers.Call(ctx, node, path, in, out)
 }
@@ -173,7 +181,7 @@ type vacancy struct {
 
 // replace returns a job's nodes with its vacancy filled. Between admitters it takes the first candidates.
 func (s *Service) replace(ctx context.Context, v vacancy) (nodes []int) {
-	ctx, cancel := context.WithTimeout(ctx, offerTimeout)
+	ctx, cancel := context.WithTimeout(rpc.Hurried(ctx, true), offerTimeout)
 	defer cancel()
 	if s.askAdmitter(ctx, vacancyPath, v, &nodes) != nil {
 		return admit.Replace(new(admit.Job), nil, admit.Cluster{}, v.Vacancy)

@@ -77,7 +77,7 @@ func (d *driver) noteProgress(ctx context.Context) error {
 // mayResign reports whether this node can't reach some node that the catalog can, and another driver might.
 func (d *driver) mayResign() bool {
 	return d.record.Drivers.Resignations < maxResignations &&
-		slices.ContainsFunc(d.Members.Nodes(), func(n member.Node) bool { return d.Members.Live(n.ID) && !d.reachable(n.ID) })
+		slices.ContainsFunc(d.Members.Nodes(), func(n member.Node) bool { return d.Store.Files.Roster().IsLive(n.ID) && !d.reachable(n.ID) })
 }
 
 func (d *driver) resign(ctx context.Context, cause error) {

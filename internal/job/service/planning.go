@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/method"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/weight"
@@ -47,8 +48,8 @@ func (s *Service) planRequest(ctx context.Context, r *record, problem *worker.Pr
 	ask.Checkpoints, ask.Shared = r.Request.Checkpoint > 0, problem.Recipe.SharedBytes()
 	ask.AnyWidth = method.AnyWidth(problem.Recipe)
 	ask.Fixed = version.MayRebalance(r.Caller, problem.Inputs[0].Signal, false) != nil
-	if admitter, ok := s.Members.Leader(admission); ok && s.reachable(admitter) {
-		s.Picture.Copy(ctx, admitter)
+	if admitter, ok := s.Members.Leader(admission); ok && s.Store.Files.Prompt(admitter) {
+		s.Picture.Copy(rpc.Hurried(ctx, true), admitter)
 	}
 	ask.Nodes, ask.Spared = s.Picture.Cached(s.up()), s.Spared()
 	ask.LeastHomes = leastHomes(ask)

@@ -16,6 +16,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
 )
 
 // Get returns a job as the catalog has it, without live progress.
@@ -50,7 +51,7 @@ func (s *Service) Wait(ctx context.Context, id string, maxWait time.Duration) (a
 			return job, err
 		}
 		var live progress
-		if job.State == api.Running && s.Peers.Call(ctx, job.Driver, progressPath, inquiry{ID: id, Wait: time.Until(deadline)}, &live) == nil {
+		if job.State == api.Running && s.Peers.Call(rpc.Hurried(ctx, true), job.Driver, progressPath, inquiry{ID: id, Wait: time.Until(deadline)}, &live) == nil {
 			job = live.Job
 		}
 		if job.State.Ended() {
@@ -76,7 +77,7 @@ func (s *Service) WithProgress(ctx context.Context, job api.Job) api.Job {
 		return job
 	}
 	var live progress
-	if job.State == api.Running && s.reachable(job.Driver) && s.Peers.Call(ctx, job.Driver, progressPath, inquiry{ID: job.ID}, &live) == nil {
+	if job.State == api.Running && s.reachable(job.Driver) && s.Peers.Call(rpc.Hurried(ctx, true), job.Driver, progressPath, inquiry{ID: job.ID}, &live) == nil {
 		if live.Job.State == job.State {
 			job = live.Job
 		} else { // it has ended since it was read

@@ -160,7 +160,7 @@ func (s *Service) Spared() []int {
 }
 
 func (s *Service) reachable(node int) bool {
-	return node == s.Peers.Self() || s.Members.Live(node) && !s.Peers.Suspect(node)
+	return s.Store.Files.Reachable(s.Store.Files.Roster(), node)
 }
 
 // callWhileUp gives up on a node that still answers but stays out of touch with

@@ -68,6 +68,11 @@ func (s *services) collect(metrics chan<- prometheus.Metric) {
 	out.emit(prometheus.CounterValue, "wire_bytes_total", "Bodies of this node's calls to others, both ways.", float64(s.peers.WireBytes()))
 	out.emit(prometheus.CounterValue, "decoded_bytes_total", "Files that this node has made from the rest of their stripes.", float64(s.store.Files.Decoded()))
 	out.emit(prometheus.CounterValue, "jobs_failed_total", "Jobs that failed while this node drove them.", float64(s.jobs.Failures()))
+	hedges := s.peers.Hedges()
+	out.emit(prometheus.CounterValue, "hedgeable_calls_total", "This node's calls that could have turned to another node.", float64(hedges.Calls))
+	for cause, count := range map[string]int64{"slow": hedges.Slow, "silent": hedges.Silent} {
+		out.emit(prometheus.CounterValue, "hedges_total", "Those that did, within the budget, because their node was slow or silent.", float64(count), "cause", cause)
+	}
 	out.gauge("nodes_up", "Nodes that this one takes to be up, itself included.", float64(status.Sees))
 	out.gauge("upgrading", "1 while this node serves only administration, because of an upgrade.", oneIf(status.Upgrading))
 	out.gauge("tasks", "Tasks of jobs under way.", float64(report.Tasks))

@@ -209,6 +209,7 @@ func (n *node) work(ctx context.Context) (err error) {
 		Spared: func() []int { return s.jobs.Spared() },
 	}})
 	s.users.Signals = s.store
+	s.clock.Heed(s.reachable)
 	disks := n.disks.Paths()
 	s.readRoom = spool.NewBudget(n.buffers(), disks, s.store.Files.Spill)
 	s.monitor = load.NewMonitor(load.Config{Node: n.ID, Dirs: disks, Cores: n.Cores, Kernels: fft.Kernels(), Machine: n.Env.Machine, DisksBusy: s.store.Files.Busy, DisksKept: s.store.Files.KeptRoom})
@@ -280,6 +281,10 @@ func (c Config) status() api.NodeStatus {
 	return api.NodeStatus{Kernels: fft.Kernels(), Cores: c.Cores, Memory: c.Memory}
 }
 
+func (s *services) reachable(node int) bool {
+	return s.store.Files.Reachable(s.store.Files.Roster(), node)
+}
+
 func (s *services) status() api.NodeStatus {
 	status := s.Config.status()
 	status.Serving, status.Upgrading, status.Segments = true, s.gateIsShut(), s.store.Files.Segments()
@@ -287,7 +292,7 @@ func (s *services) status() api.NodeStatus {
 	busy := s.monitor.Report()
 	status.NodeLoad = api.NodeLoad{Tasks: busy.Tasks, MemoryUsed: busy.MemoryUsed, CPUShare: busy.CPU, DiskShare: busy.Disk, NetworkShare: busy.Network}
 	for _, other := range s.members.Nodes() {
-		if s.members.Live(other.ID) && !s.peers.Suspect(other.ID) {
+		if s.members.Live(other.ID) && s.reachable(other.ID) {
 			status.Sees++
 		}
 	}

@@ -12,7 +12,7 @@ import (
 
 // openSQL takes the SQL port, and returns the function that serves it.
 func (s *services) openSQL() (run func(context.Context) error) {
-	scanner := scan.New(s.store, s.peers, s.members.Live)
+	scanner := scan.New(s.store, s.peers)
 	scanner.Routes(s.routes)
 	service := sql.New(sql.Config{
 		Store: s.store, Jobs: s.jobs, Scanner: scanner, Now: s.clock.Now, Users: s.users.List, SetQuota: s.setQuota,

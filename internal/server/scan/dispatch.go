@@ -105,7 +105,7 @@ func (s *Scanner) deal(ctx context.Context, snap *read.Snapshot, tasks []task, c
 	defer attempts.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	d := newDispatch(tasks, func(node int) bool { return s.live(node) && !s.peers.Suspect(node) })
+	d := newDispatch(tasks, func(node int) bool { return s.store.Files.Prompt(node) })
 	ended := make(chan attempt)
 	start := func(i, node int) {
 		a, p := attempt{task: i, node: node, began: monotonic.Now()}, &d.states[i]

@@ -39,14 +39,13 @@ const (
 type Scanner struct {
 	store *store.Store
 	peers *rpc.Peers
-	live  func(node int) bool
 	// lanes bounds the tasks that this node works on at once.
 	lanes *priority.Room
 }
 
-// New returns a scanner. live says which nodes are worth asking.
-func New(store *store.Store, peers *rpc.Peers, live func(node int) bool) *Scanner {
-	return &Scanner{store, peers, live, priority.NewRoom(int64(width()))}
+// New returns a scanner.
+func New(store *store.Store, peers *rpc.Peers) *Scanner {
+	return &Scanner{store, peers, priority.NewRoom(int64(width()))}
 }
 
 // width is a few more than the node's cores, for each of which it has two threads.

@@ -189,8 +189,9 @@ func (in *Ingester) place(v api.Signal, pieces int64, whole replica.Piece, ordin
 	parts := placement.New(roster, v, pieces).Place(whole, ordinal)
 	anywhere := placement.Anywhere(v.Distribution)
 	for i := range parts {
+		parts[i].Loose = anywhere
 		for role, want := range parts[i].Want {
-			if want != nil && (anywhere && files.Shunned(want.Segment) || len(v.OnSegments) == 0 && !roster.Sound(*want)) {
+			if want != nil && (anywhere && (files.Shunned(want.Segment) || files.Contact(roster, want.Node).Late) || len(v.OnSegments) == 0 && !roster.Sound(*want)) {
 				parts[i].Want[role] = nil // nobody asked for that segment, so don't wait for it
 			}
 		}

@@ -129,7 +129,7 @@ func (c *choice) unsuited(site Site) (d drawback) {
 	if forRoom && site.Node != want.Node {
 		d |= remote
 	}
-	if !c.roster.Sound(site) {
+	if !c.roster.Sound(site) || c.peers.Late(site.Node) {
 		d |= unsound
 	}
 	isSlow, busy := c.writes.state(site.Segment)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/health"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
 
@@ -91,7 +92,7 @@ func (s *Store) Serves(c Copy) bool {
 
 // isQuick reports whether a copy serves, and its disk is not known to be slow.
 func (s *Store) isQuick(c Copy) bool {
-	return s.Serves(c) && s.Roster().Health.Disk(c.Segment) == health.Sound
+	return s.Serves(c) && s.isPrompt(c) && s.Roster().Health.Disk(c.Segment) == health.Sound
 }
 
 // decodesQuickly reports whether K other members of a piece's stripe are quick.
@@ -160,8 +161,8 @@ func (s *Store) fetchDecoded(ctx context.Context, class segment.Class, p *Piece,
 		return parts, s.decode(ctx, class, p.Stripe, p.Role, parts[0], func([]byte) error { return nil })
 	}
 	request := getRequest{selection: sel, Class: class, Decoded: new(p.Stripe.File(p.Role))}
-	if decoder := s.Decoder(p); decoder != s.self {
-		attempt, cancel := context.WithTimeout(ctx, s.reads.timeout(int64(p.Stripe.K)*p.Size, homeTimeout))
+	if decoder := s.Decoder(p); decoder != s.self && s.Prompt(decoder) {
+		attempt, cancel := s.peers.UntilLate(ctx, decoder, rpc.Patience{Most: s.reads.timeout(int64(p.Stripe.K)*p.Size, homeTimeout)})
 		defer cancel()
 		request.Copy.Node, request.Left = decoder, totalLen(parts)
 		if parts, err = s.get(attempt, parts, request); err == nil {

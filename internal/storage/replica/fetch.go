@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/health"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
 
@@ -66,10 +67,11 @@ func (s *Store) fetchCopies(ctx context.Context, class segment.Class, held []Cop
 	for len(turns) > 0 {
 		from := turns[0]
 		turns = turns[1:]
-		if !or.cheap && !slices.ContainsFunc(turns, func(c Copy) bool { return s.Reachable(s.Roster(), c.Node) }) {
+		hasOther := slices.ContainsFunc(turns, s.isPrompt)
+		if !or.cheap && !hasOther {
 			timeout = max(timeout, leastLastTimeout)
 		}
-		attempt, cancel := context.WithTimeout(ctx, min(timeout, max(time.Until(deadline), leastLastTimeout)))
+		attempt, cancel := s.askCopy(ctx, from, min(timeout, max(time.Until(deadline), leastLastTimeout)), hasOther || or.open != nil && s.isPrompt(from))
 		request := getRequest{selection: sel, Copy: from, Class: class, Left: totalLen(parts)}
 		end := s.reads.begin(from.Site, request.Left)
 		var err error
@@ -106,6 +108,16 @@ func (s *Store) fetchCopies(ctx context.Context, class segment.Class, held []Cop
 	return parts, errs.Unavailable.Errorf("%w (%s)", verdict, strings.Join(failures, "; "))
 }
 
+// askCopy returns the context for one request, which ends once that is late. If the reader has somewhere else to turn, that is a hedge.
+func (s *Store) askCopy(ctx context.Context, from Copy, timeout time.Duration, mayTurn bool) (context.Context, context.CancelFunc) {
+	if !mayTurn {
+		return context.WithTimeout(ctx, timeout)
+	}
+	return s.peers.UntilLate(ctx, from.Node, rpc.Patience{Usual: timeout, Most: timeout + leastLastTimeout})
+}
+
+func (s *Store) isPrompt(c Copy) bool { return s.Prompt(c.Node) }
+
 // FetchRows reads the rows of a part of p as they are stored.
 func (s *Store) FetchRows(ctx context.Context, class segment.Class, p, part Piece, dst []byte) error {
 	return s.FetchSpan(ctx, class, p, p.Span(part), dst)
@@ -128,7 +140,8 @@ const (
 	rankLocal       = -1
 	rankSlow        = 1 << 20
 	rankUnsound     = 2 << 20
-	rankUnreachable = 3 << 20
+	rankLate        = 3 << 20
+	rankUnreachable = 4 << 20
 )
 
 // promise returns a function that ranks copies.
@@ -140,6 +153,8 @@ func (s *Store) promise(ctx context.Context) func(Copy) int {
 		switch {
 		case !s.Reachable(roster, c.Node):
 			return rankUnreachable
+		case s.peers.Late(c.Node):
+			return rankLate
 		case roster.Health.Disk(c.Segment) != health.Sound, c.Node != s.self && !roster.Sound(c.Site):
 			return rankUnsound
 		case c.Node == s.self && !s.reads.shunned(c.Segment): // a busy node's own reads look slow

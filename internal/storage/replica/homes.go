@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/health"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
 
@@ -89,7 +90,7 @@ func (s *Store) cachedCopy(ctx context.Context, p *Piece) (_ Copy, cached *Piece
 	if second == s.self {
 		home = second
 	}
-	if r := s.Roster(); OnNode(p.Copies, home) || !s.Reachable(r, home) || r.Health.Node(home) != health.Sound {
+	if r := s.Roster(); OnNode(p.Copies, home) || !s.Prompt(home) || r.Health.Node(home) != health.Sound || s.reads.shunned(cacheOf(home)) {
 		return Copy{}, nil
 	}
 	return Copy{Site: Site{Node: home}}, &Piece{Box: p.Box, Size: p.Size, Sum: p.Sum, Copies: p.Copies, Stripe: p.Stripe, Role: p.Role}
@@ -97,15 +98,27 @@ func (s *Store) cachedCopy(ctx context.Context, p *Piece) (_ Copy, cached *Piece
 
 // fetchThrough is fetch by way of the piece's home, if it has one.
 func (s *Store) fetchThrough(ctx context.Context, class segment.Class, p *Piece, sel selection, parts [][]byte) (err error) {
-	if home, cached := s.cachedCopy(ctx, p); cached != nil {
-		attempt, cancel := context.WithTimeout(ctx, homeTimeout)
-		defer cancel()
-		if parts, err = s.get(attempt, parts, getRequest{selection: sel, Copy: home, Class: class, Left: totalLen(parts), Cached: cached}); err == nil {
-			return nil
-		}
+	home, cached := s.cachedCopy(ctx, p)
+	if cached == nil {
+		return s.fetch(ctx, class, p, sel, parts)
 	}
-	return s.fetch(ctx, class, p, sel, parts)
+	began := monotonic.Now()
+	attempt, cancel := s.peers.UntilLate(ctx, home.Node, rpc.Patience{Usual: s.homeTimes.Late(p.Size, leastReadTimeout, leastLastTimeout), Most: homeTimeout})
+	parts, err = s.get(attempt, parts, getRequest{selection: sel, Copy: home, Class: class, Left: totalLen(parts), Cached: cached})
+	waited, late := time.Since(began), attempt.Err() != nil
+	if cancel(); err == nil {
+		s.homeTimes.Note(p.Size, waited)
+		return nil
+	}
+	// Only a holder that is quick shows that the fault was the home's. Otherwise it needs its homes all the more.
+	if err = s.fetch(ctx, class, p, sel, parts); err == nil && late && time.Since(began) < waited+waited/2 {
+		s.reads.shun(cacheOf(home.Node))
+	}
+	return err
 }
+
+// cacheOf returns the number by which a node's cache is shunned, as if it were a segment.
+func cacheOf(node int) int { return -1 - node }
 
 // getCached answers a request to a piece's home. A second home is asked only by
 // itself, and fills from the first, so that the holders still send the piece once.

@@ -207,10 +207,16 @@ func (r *Roster) Site(segment int) (Site, bool) {
 	return Site{}, false
 }
 
-// Reachable reports whether a call to a node is likely to be answered.
-func (s *Store) Reachable(r *Roster, node int) bool {
-	return node == s.self || r.IsLive(node) && !s.peers.Suspect(node)
+// Contact returns what this node knows of its way to another.
+func (s *Store) Contact(r *Roster, node int) member.Contact {
+	return member.Contact{Self: node == s.self, Leased: r.IsLive(node) || r.CutOff(node), CutOff: r.CutOff(node), Silent: s.peers.Suspect(node), Late: s.peers.Late(node)}
 }
+
+// Reachable reports whether a call to a node is likely to be answered.
+func (s *Store) Reachable(r *Roster, node int) bool { return s.Contact(r, node).Reachable() }
+
+// Prompt reports whether a call to a node is likely to be answered soon.
+func (s *Store) Prompt(node int) bool { return s.Contact(s.Roster(), node).Prompt() }
 
 // Lost reports whether a node's copies no longer count. If it is flapping, its earlier outages count too.
 func (s *Store) Lost(r *Roster, node int) bool {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
 
@@ -59,7 +60,7 @@ func (r *reading) sharingOf(p *sliver) sharing {
 	if p.late >= len(p.turns) {
 		with.segment = p.turns[0].Segment
 	}
-	isLast := !slices.ContainsFunc(p.turns[1:], func(c Copy) bool { return r.Reachable(r.Roster(), c.Node) })
+	isLast := !slices.ContainsFunc(p.turns[1:], r.isPrompt)
 	if p.cached != nil {
 		with.least = homeTimeout
 	} else if isLast && (p.Stripe == nil || p.late > 0) { // a sealed piece is decoded only if its own disk stalls
@@ -149,11 +150,15 @@ func (r *reading) readTogether(ctx context.Context, with sharing, slivers []*sli
 		doubled := r.reads.timeout(size, leastReadTimeout) << min(first.late, 8)
 		timeout = max(timeout, min(doubled, hung-time.Since(first.since)))
 	}
+	var attempt context.Context
+	var cancel context.CancelFunc
 	end := func(bool, time.Duration) {}
-	if first.cached == nil { // a home's time is that of filling its cache
+	if first.cached != nil { // a home's time is that of filling its cache
+		attempt, cancel = r.peers.UntilLate(ctx, with.node, rpc.Patience{Most: timeout})
+	} else {
+		attempt, cancel = r.askCopy(ctx, first.turns[0], timeout, with.least == leastReadTimeout)
 		end = r.reads.begin(first.turns[0].Site, size)
 	}
-	attempt, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	parts, err = r.get(attempt, parts, requests...)
 	if end(err == nil, 0); err != nil && ctx.Err() != nil {

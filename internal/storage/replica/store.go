@@ -27,6 +27,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
+	"github.com/kestrel-ridge/chirpdb/internal/base/hedge"
 	"github.com/kestrel-ridge/chirpdb/internal/base/priority"
 	"github.com/kestrel-ridge/chirpdb/internal/base/spool"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
@@ -74,6 +75,7 @@ type Config struct {
 
 // Store is one node's access to the cluster's files.
 type Store struct {
+	homeTimes   hedge.Times // of reads from caches
 	self        int
 	pace        time.Duration
 	repairAfter time.Duration

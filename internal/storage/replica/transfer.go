@@ -105,7 +105,7 @@ func (s *Store) put(ctx context.Context, class segment.Class, to Copy, replace b
 		return unlessEnded(ctx, func() error { return s.putLocal(ctx, how, size, from.open(ctx)) })
 	}
 	path := fmt.Sprintf("%s?"+putQuery, putPath, to.Segment, class, replace, from.imageOf, how.crc, to.File)
-	reply, err := s.peers.Send(ctx, to.Node, http.MethodPut, path, rpc.Body{Size: size, Open: from.open, Whole: from.whole})
+	reply, err := s.peers.Send(rpc.Hurried(ctx, false), to.Node, http.MethodPut, path, rpc.Body{Size: size, Open: from.open, Whole: from.whole})
 	if err != nil {
 		return err
 	}
@@ -230,7 +230,7 @@ func (s *Store) get(ctx context.Context, parts [][]byte, requests ...getRequest)
 	if err != nil {
 		return parts, err
 	}
-	reply, err := s.peers.Do(ctx, node, http.MethodPost, getPath, request)
+	reply, err := s.peers.Do(rpc.Hurried(ctx, false), node, http.MethodPost, getPath, request) // the reader knows whether it has another copy
 	if err != nil {
 		return parts, err
 	}

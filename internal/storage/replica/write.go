@@ -14,13 +14,14 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
 
 // The least that a write waits for a copy before starting another elsewhere.
 // A placement that somebody asked for is given up less readily.
 const (
-	leastWriteTimeout  = 500 * time.Millisecond
+	leastWriteTimeout  = 200 * time.Millisecond
 	leastPlacedTimeout = 3 * time.Second
 )
 
@@ -66,6 +67,8 @@ type Target struct {
 	Not []Site `json:"not,omitempty"`
 	// Rank, between 0 and 1, lets a wanted site that is short of room pass a copy on: it takes those ranked up to its share.
 	Rank [Copies]float64 `json:"rank,omitzero"`
+	// Loose says that nobody asked for the wanted sites, so a copy that is late there is hedged like any other.
+	Loose bool `json:"-"`
 	// CRC, if set, is the CRC-32 that the data had at its source. Each disk makes its copy only if it has written that.
 	CRC    *uint32 `json:"-"`
 	hints  Hints
@@ -90,6 +93,7 @@ type attempt struct {
 	role          int
 	done, stalled bool
 	err           error
+	unwatch       func() // set once it is being timed
 }
 
 // Write returns p with its sum and two durable copies on different nodes. An
@@ -148,18 +152,34 @@ func (s *Store) write(ctx context.Context, class segment.Class, name segment.Nam
 	}
 	start()
 
-	timeout := s.writes.timeout(p.Size, leastWriteTimeout)
-	if to.Want != [Copies]*Site{} {
+	timeout, isPlaced := s.writes.timeout(p.Size, leastWriteTimeout), to.Want != [Copies]*Site{} && !to.Loose
+	if isPlaced {
 		timeout = max(timeout, leastPlacedTimeout)
 	}
-	var stall <-chan time.Time // both are set once all the data has come
+	stalls := make(chan *attempt, maxAttempts)
+	// watch times the attempts that are not yet timed. Each of a role gets twice as long as the one before.
+	watch := func() {
+		var earlier [Copies]int
+		for _, a := range attempts {
+			if usual, stall := timeout<<min(earlier[a.role], 8), func() { stalls <- a }; a.stalled {
+				earlier[a.role]++
+			} else if a.pending() && a.unwatch == nil && isPlaced {
+				timer := time.AfterFunc(usual, stall)
+				a.unwatch = func() { timer.Stop() }
+			} else if a.pending() && a.unwatch == nil {
+				a.unwatch = s.peers.WhenLate(a.Node, rpc.Patience{Usual: usual, Most: usual + leastPlacedTimeout}, stall)
+			}
+		}
+	}
+	defer func() { s.endWatches(attempts) }()
+	var expired <-chan time.Time // both are set once all the data has come
 	var deadline time.Time
 	var made []Copy // by this write, and so none that is kept
 	for complete := data.complete; ; {
 		if p.Copies = s.finished(attempts); len(p.Copies) >= wanted && complete == nil && !s.awaitsOtherRack(p.Copies, attempts) {
 			return p, nil
 		}
-		if len(p.Copies) < wanted && (complete == nil && monotonic.Now().After(deadline) || !slices.ContainsFunc(attempts, (*attempt).pending)) {
+		if len(p.Copies) < wanted && (complete == nil && !monotonic.Now().Before(deadline) || !slices.ContainsFunc(attempts, (*attempt).pending)) {
 			err := s.cannotWrite(to, attempts)
 			//guard:withdraw-spares-notes !to.essential => true
 			if !to.essential { // a note is small, and even one copy of it helps lost+found
@@ -170,8 +190,13 @@ func (s *Store) write(ctx context.Context, class segment.Class, name segment.Nam
 		select {
 		case <-complete:
 			p.Sum, complete = sum(), nil
-			stall, deadline = time.After(timeout), monotonic.Now().Add(2*timeout+hung)
+			deadline = monotonic.Now().Add(2*timeout + hung)
+			expired = time.After(time.Until(deadline))
+		case <-expired:
 		case o := <-outcomes:
+			if o.unwatch != nil {
+				o.unwatch()
+			}
 			if o.failure == nil {
 				made = append(made, o.Copy)
 			} else if data.spoilt() { // which is no fault of that disk
@@ -185,15 +210,10 @@ func (s *Store) write(ctx context.Context, class segment.Class, name segment.Nam
 			} else if s.stopsWithAnother(o.attempt, attempts) {
 				o.done, o.err = false, errors.New("it is under maintenance, as is the node of the other copy")
 			}
-		case <-stall:
-			for _, a := range attempts {
-				if a.pending() {
-					a.stalled = true
-					s.writes.shun(a.Segment)
-				}
+		case a := <-stalls:
+			if a.stalled = a.pending(); a.stalled && !to.Loose { // a wanted site is passed over only if it loses
+				s.writes.shun(a.Segment)
 			}
-			timeout *= 2
-			stall = time.After(timeout)
 		case <-ctx.Done():
 			if class == segment.Interactive { // an ingest may stay open for hours, unlike a job's task
 				running.Wait()
@@ -204,6 +224,23 @@ func (s *Store) write(ctx context.Context, class segment.Class, name segment.Nam
 		reinstate(attempts)
 		if len(s.finished(attempts)) < wanted {
 			start()
+		}
+		if complete == nil {
+			watch()
+		}
+	}
+}
+
+// endWatches stops timing the attempts of a write that has ended, and shuns the sites that are still stalled.
+//
+// What those go on to write is left to the collector. A late order to remove it could take a copy that repair has since put there.
+func (s *Store) endWatches(attempts []*attempt) {
+	for _, a := range attempts {
+		if a.unwatch != nil {
+			a.unwatch()
+		}
+		if a.stalled && a.pending() {
+			s.writes.shun(a.Segment)
 		}
 	}
 }
@@ -250,6 +287,7 @@ func (s *Store) finished(attempts []*attempt) (held []Copy) {
 	for role := range Copies {
 		for _, a := range attempts {
 			switch {
+			//guard:write-two-synced !a.done => !a.done && !a.stalled
 			case !a.done || a.role != role || OnNode(held, a.Node):
 			case len(held) < Copies:
 				held = append(held, a.Copy)

@@ -1,0 +1,111 @@
+package rpc
+
+import (
+	"context"
+	"math/rand/v2"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
+	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
+)
+
+// A peer is late if a ping to it is overdue, and a witness that was pinged afterwards has answered much sooner. Without
+// the witness, a caller that is far away, starved or behind a full link would find every peer late.
+const (
+	// leastPingLooks is the least that a ping is waited for.
+	leastPingLooks = 2
+	// witnessFactor times as long as the witness took, the peer is waited for again. That covers a handshake.
+	witnessFactor = 3
+)
+
+// look is how long a call that may be hedged hears nothing from its peer before that is pinged.
+func (p *Peers) look() time.Duration { return p.timeouts().Tick / 5 }
+
+// hearing notes that bytes have arrived from a peer.
+type hearing struct {
+	atomic.Bool               // since the last tick
+	times       atomic.Uint64 // ever
+}
+
+func (h *hearing) note() {
+	h.Store(true)
+	h.times.Add(1)
+}
+
+// Late reports whether a node has been found late, and has sent nothing since. That takes a tenth of the time that makes it a suspect,
+// and is wrong more often. So it may steer new work, and end what is cheap to repeat, but no more.
+// Only a call that may be hedged finds it out. A late node is pinged until it answers.
+func (p *Peers) Late(node int) bool {
+	to, ok := p.peers.Load(node)
+	return ok && to.(*peer).isLate()
+}
+
+func (to *peer) isLate() bool { return to.lateUntil.Load() > to.heard.times.Load() }
+
+func (to *peer) isQuiet() bool { return to.isLate() || to.suspect.Load() }
+
+// sound finds out in the background whether the peer is late, unless that is being done.
+func (to *peer) sound() {
+	if to.sounding.Swap(true) {
+		return
+	}
+	go func() {
+		p, heard := to.from, to.heard.times.Load()
+		ping, answered := context.WithCancel(p.closing)
+		go func() {
+			defer to.sounding.Store(false)
+			defer answered()
+			if took, ok := to.timePing(ping); ok {
+				p.pings.Note(0, took)
+			}
+		}()
+		least := leastPingLooks * p.look()
+		quietFor := func(d time.Duration) bool { return sleep.For(ping, d) && to.heard.times.Load() == heard }
+		if !quietFor(p.pings.Late(0, least, least)) {
+			return
+		}
+		witness := p.witness(to)
+		if witness == nil {
+			return
+		}
+		if took, ok := witness.timePing(ping); ok && quietFor(witnessFactor*took) {
+			to.mu.Lock()
+			defer to.mu.Unlock()
+			to.lateUntil.Store(heard + 1)
+			to.startWatching()
+		}
+	}()
+}
+
+// timePing pings the peer on its line, and reports whether it answered.
+func (to *peer) timePing(ctx context.Context) (took time.Duration, ok bool) {
+	ctx, cancel := context.WithTimeout(ctx, to.from.silence())
+	defer cancel()
+	began := monotonic.Now()
+	response, err := to.send(ctx, to.line, "", http.MethodGet, pingPath, Body{})
+	if err != nil {
+		return 0, false
+	}
+	response.Body.Close()
+	return time.Since(began), true
+}
+
+// witness returns another peer that has been answering, or nil. It needs a handshake only if all would.
+func (p *Peers) witness(against *peer) (best *peer) {
+	most := 0.0
+	for _, other := range p.peers.Range {
+		to, draw := other.(*peer), rand.Float64()
+		if to == against || to.node == p.self || to.heard.times.Load() == 0 || to.isQuiet() {
+			continue
+		}
+		if to.line.isOpen() {
+			draw++
+		}
+		if draw >= most {
+			best, most = to, draw
+		}
+	}
+	return best
+}
