@@ -290,7 +290,7 @@ def test_a_call_leaves_a_paused_node_without_waiting_out_its_silence(cluster, na
         try:
             for client in db, unconnected:
                 client._cluster._home = 1
-                assert_array_equal(client.signal(stored.name)[:, 0, 0], data)
+                assert_array_equal(client[stored.name][:, 0, 0], data)
         finally:
             os.kill(pid, signal.SIGCONT)
             cluster.start()
