@@ -44,8 +44,8 @@ func transformCommand(op recipe.Op, use, short string) *cobra.Command {
 
 Several NAMEs make a job each, and so does every recording that conditions such as --source find.
 These jobs share a --label, and their submission waits whenever the queue is full.`
+	cmd.SetUsageFunc(showJobUsage)
 	f := cmd.Flags()
-	f.SortFlags = false
 	for _, o := range s.Options() {
 		if o.Takes(op) {
 			addOption(f, o)
