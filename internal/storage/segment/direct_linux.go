@@ -10,13 +10,8 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
 )
 
-const (
-	// block is an alignment that suits direct I/O on ordinary devices.
-	block = 4096
-	// leastDirect is the least transfer that bypasses the page cache. Checksums
-	// and short reads are better served by the cache and its read-ahead.
-	leastDirect = 128 << 10
-)
+// block is an alignment that suits direct I/O on ordinary devices.
+const block = 4096
 
 // file moves bulk data by direct I/O. Filling fresh pages of the page cache costs
 // a virtual machine several times more than the device's own work does.
@@ -81,5 +76,3 @@ func (f *file) setDirect(direct bool) error {
 }
 
 func (f *file) InMemory() bool { return f.inMemory }
-
-func (f *file) Uncache() { _ = unix.Fadvise(f.fd, 0, 0, unix.FADV_DONTNEED) } // only advice

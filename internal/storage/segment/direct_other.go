@@ -11,3 +11,7 @@ func newFile(f *os.File, _ int64) File { return file{f} }
 func (file) InMemory() bool { return false }
 
 func (file) Uncache() {}
+
+func (file) Cached(_, _ int64) bool { return false }
+
+func (file) Cache(_, _ int64) (int64, error) { return 0, nil }

@@ -41,7 +41,15 @@ type File interface {
 	InMemory() bool
 	// Uncache makes later reads come from the device.
 	Uncache()
+	// Cached reports whether the page cache has all the bytes [from, to). If so, later reads go through it.
+	Cached(from, to int64) bool
+	// Cache brings those into the page cache in one pass, and returns how many it had to read. Later reads go through it.
+	Cache(from, to int64) (read int64, err error)
 }
+
+// leastDirect is the least transfer that otherwise bypasses the page cache. Checksums
+// and short reads are better served by the cache and its read-ahead.
+const leastDirect = 128 << 10
 
 // Dir returns the Disk for a directory. It does not make it: an absent one may be on a disk that is not mounted.
 func Dir(path string) Disk { return dir(path) }

@@ -135,7 +135,7 @@ func (s *Segment) tryWrite() {
 		return
 	}
 	probe := s.probeName()
-	if err := rewrite(directories(s.disk)[0], probe); !noSpace(err) {
+	if err := s.timeSync(func() error { return rewrite(directories(s.disk)[0], probe) }); !noSpace(err) {
 		_ = s.writeFailed(s.remountedOr(probe, err)) // it shows in Status
 	}
 }

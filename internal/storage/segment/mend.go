@@ -93,7 +93,7 @@ func (s *Segment) Scrub(ctx context.Context, name Name, size int64) error {
 			return err
 		}
 		defer r.file.Close()
-		r.file.Uncache()
+		defer r.reread()()
 		return s.scrub(ctx, r)
 	})
 }

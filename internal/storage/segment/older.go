@@ -199,6 +199,24 @@ func (f olderFile) Uncache() {
 	_, _ = f.do(func() (int, error) { f.File.Uncache(); return 0, nil }) // the next read fails too
 }
 
+func (f olderFile) Cached(from, to int64) bool {
+	cached, _ := f.do(func() (int, error) { // the next read fails too
+		if f.File.Cached(from, to) {
+			return 1, nil
+		}
+		return 0, nil
+	})
+	return cached > 0
+}
+
+func (f olderFile) Cache(from, to int64) (int64, error) {
+	read, err := f.do(func() (int, error) {
+		read, err := f.File.Cache(from, to)
+		return int(read), err
+	})
+	return int64(read), err
+}
+
 func (f olderFile) Close() error {
 	return closeUntil(f.awake, func() error {
 		f.inUse.Lock()

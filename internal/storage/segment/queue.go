@@ -39,10 +39,12 @@ const wholeOp = time.Millisecond
 type queue struct {
 	mu      sync.Mutex
 	running int
+	long    bool      // one of those is
+	lastEnd time.Time // of any operation
 	// busy is how long running was above 0, until changed.
 	busy      time.Duration
 	changed   time.Time
-	ended     time.Duration // of the operations that have run, up to wholeOp for each
+	ended     time.Duration // of the operations that have run, up to wholeOp for each, or for each chunk of a long one
 	waiting   [classes][]waiter
 	overtaken [classes]int
 }
@@ -50,10 +52,17 @@ type queue struct {
 type waiter struct {
 	turn chan struct{}
 	due  time.Time
+	long bool
 }
 
 // do runs op in its turn.
 func (q *queue) do(ctx context.Context, c Class, op func() error) error {
+	return q.doLong(ctx, c, 0, op)
+}
+
+// doLong is do for an op that moves some bytes in one pass. If those are more than a chunk, it waits for any other such op.
+// Two would make the head go back and forth, and a small read would wait for both.
+func (q *queue) doLong(ctx context.Context, c Class, bytes int64, op func() error) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
@@ -66,20 +75,20 @@ func (q *queue) do(ctx context.Context, c Class, op func() error) error {
 	for at > 0 && q.waiting[c][at-1].due.After(due) {
 		at--
 	}
-	q.waiting[c] = slices.Insert(q.waiting[c], at, waiter{turn, due})
+	q.waiting[c] = slices.Insert(q.waiting[c], at, waiter{turn, due, bytes > chunkSize})
 	q.admit()
 	q.mu.Unlock()
 	select {
 	case <-turn:
-		defer q.leave(c, turn, monotonic.Now())
+		defer q.leave(c, turn, monotonic.Now(), bytes)
 		return op()
 	case <-ctx.Done():
-		q.leave(c, turn, monotonic.Now())
+		q.leave(c, turn, monotonic.Now(), bytes)
 		return ctx.Err()
 	}
 }
 
-func (q *queue) leave(c Class, turn chan struct{}, began time.Time) {
+func (q *queue) leave(c Class, turn chan struct{}, began time.Time, bytes int64) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if i := slices.IndexFunc(q.waiting[c], func(w waiter) bool { return w.turn == turn }); i >= 0 {
@@ -87,15 +96,21 @@ func (q *queue) leave(c Class, turn chan struct{}, began time.Time) {
 		return
 	}
 	q.addRunning(-1)
-	q.ended += min(q.changed.Sub(began), wholeOp)
+	q.ended += min(q.changed.Sub(began), wholeOp*time.Duration(max(1, bytes/chunkSize)))
+	q.long, q.lastEnd = q.long && bytes <= chunkSize, q.changed
 	q.admit()
 }
 
 func (q *queue) admit() {
 	for c := range classes {
-		for len(q.waiting[c]) > 0 && (q.running < depth[c] || q.overtaken[c] >= maxOvertakes) {
-			close(q.waiting[c][0].turn)
-			q.waiting[c] = q.waiting[c][1:]
+		for q.running < depth[c] || q.overtaken[c] >= maxOvertakes {
+			i := slices.IndexFunc(q.waiting[c], func(w waiter) bool { return !w.long || !q.long })
+			if i < 0 {
+				break
+			}
+			close(q.waiting[c][i].turn)
+			q.long = q.long || q.waiting[c][i].long
+			q.waiting[c] = slices.Delete(q.waiting[c], i, i+1)
 			q.addRunning(1)
 			q.overtaken[c] = 0
 			for lower := c + 1; lower < classes; lower++ {
@@ -105,6 +120,12 @@ func (q *queue) admit() {
 			}
 		}
 	}
+}
+
+func (q *queue) sinceLastEnd() time.Duration {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return time.Since(q.lastEnd)
 }
 
 func (q *queue) addRunning(n int) {

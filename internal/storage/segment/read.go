@@ -9,6 +9,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 )
 
 // Span is the bytes [From, To) of a file's data.
@@ -33,7 +34,7 @@ func (s *Segment) Reread(ctx context.Context, c Class, name Name, size int64, w 
 		return err
 	}
 	defer r.file.Close()
-	r.file.Uncache()
+	defer r.reread()()
 	return s.send(ctx, c, r, []Span{{0, size}}, w)
 }
 
@@ -47,6 +48,18 @@ type reader struct {
 	damaged  bool
 	restored []int64 // the offsets of pages that came from parity
 	firstBad int64   // the offset of the page at which a salvage stopped
+
+	wanted    int64 // bytes, in all its spans
+	placed    bool  // it has read from the device, so the next read may need no seek
+	piecemeal bool  // an extent could not be loaded
+	rereading bool
+}
+
+// reread makes later reads come from the device. The function that it returns leaves none of them in the page cache.
+func (r *reader) reread() (end func()) {
+	r.rereading = true
+	r.file.Uncache()
+	return r.file.Uncache
 }
 
 func (s *Segment) open(name Name, size int64) (*reader, error) {
@@ -69,6 +82,9 @@ func (s *Segment) send(ctx context.Context, c Class, r *reader, spans []Span, w 
 			s.mendSoon(r)
 		}
 	}()
+	for _, span := range spans {
+		r.wanted += span.To - span.From
+	}
 	var held Span // what the buffer holds
 	for i, span := range spans {
 		if span.From < 0 || span.To > size {
@@ -110,10 +126,19 @@ var errChecksum = errors.New("a page does not match its checksum")
 
 // load reads whole pages, from an offset on, that are sure to be right.
 func (s *Segment) load(ctx context.Context, c Class, r *reader, data []byte, at int64) error {
+	seeks := !r.file.InMemory() && s.Seeks()
+	if seeks && s.loadCached(ctx, c, r, data, at) {
+		return nil
+	}
 	return s.queue.do(ctx, c, func() error {
 		s.reads.begun.Add(1)
 		defer s.reads.ended.Add(1)
+		began := monotonic.Now()
 		err := r.verified(data, at)
+		if !seeks && !r.placed && err == nil && len(data) >= leastDirect {
+			s.timeRead(began, int64(len(data)))
+		}
+		r.placed = true
 		if err != nil && !shortage(err) && r.salvage(data, at) {
 			r.damaged = true
 			return nil

@@ -41,6 +41,9 @@ type Segment struct {
 	trial    trial
 	reads    reads
 	opens    reads // counted apart, since a disk whose reads hang may still open files from memory
+	// readPace and syncPace are for Seeks and SyncsSlowly.
+	readPace, syncPace slowness
+	extents            *extents
 	// linkChanges is for LinkChanges.
 	linkChanges atomic.Int64
 	// mountPoint is that of the directory at the last mount.
@@ -100,7 +103,7 @@ func (l ioLock) TryLock() bool {
 // Open mounts a disk, in a time that does not depend on what it holds. A disk that can't be
 // used gives a failed segment, so that the node's other segments work on. damaged must not block.
 func Open(id int, disk Disk, damaged func(Name)) *Segment {
-	s := &Segment{ID: id, disk: disk, damaged: damaged, totals: newTotals(), changed: map[Name]int64{}, rotten: map[Name]bool{}, ruined: map[Name]bool{}}
+	s := &Segment{ID: id, disk: disk, damaged: damaged, totals: newTotals(), changed: map[Name]int64{}, rotten: map[Name]bool{}, ruined: map[Name]bool{}, extents: newExtents()}
 	s.names.ioLock, s.indexing.ioLock, s.renaming = make(ioLock, 1), make(ioLock, 1), make(ioLock, 1)
 	s.awake, s.hang = context.WithCancelCause(context.Background())
 	s.failure, s.trial.looked = errors.New("it is not mounted"), monotonic.Now()
@@ -122,7 +125,7 @@ func (s *Segment) mount() (probe string, err error) {
 	s.mu.Lock()
 	s.nextProbe = probe
 	s.mu.Unlock()
-	if err = touch(s.disk, probe); noSpace(err) {
+	if err = s.timeSync(func() error { return touch(s.disk, probe) }); noSpace(err) {
 		return s.markerIn(directories(s.disk)[0])
 	}
 	return probe, err

@@ -137,7 +137,7 @@ func (s *Segment) fill(ctx context.Context, c Class, f File, name Name, in conte
 		if err := s.pour(ctx, c, f, in.from, in.layout.storedSize(), func([]byte, int64) {}, func([]byte) {}); err != nil {
 			return err
 		}
-		return s.queue.do(ctx, c, func() error { return s.writeFailed(f.Sync()) })
+		return s.queue.do(ctx, c, func() error { return s.writeFailed(s.timeSync(f.Sync)) })
 	}
 	room := memory.Get(in.layout.trailerSize())
 	defer room.Release()
@@ -157,7 +157,7 @@ func (s *Segment) fill(ctx context.Context, c Class, f File, name Name, in conte
 		if _, err := f.Write(trailer.finish()); err != nil {
 			return s.writeFailed(err)
 		}
-		return s.writeFailed(f.Sync())
+		return s.writeFailed(s.timeSync(f.Sync))
 	})
 }
 

@@ -26,13 +26,14 @@ type file struct {
 	disk   *Disk
 	data   []byte
 	synced int
+	cached []segment.Span
 }
 
 // NewDisk returns an empty disk.
 func NewDisk() *Disk { return &Disk{files: map[string]*file{}, durable: map[string]*file{}} }
 
 // Intercept calls hook before each operation: "create", "write", "sync",
-// "syncdir", "remove", "open", "read" or "stat". The hook may block, and its
+// "syncdir", "remove", "open", "read", "recall" (a read from the page cache) or "stat". The hook may block, and its
 // error becomes the operation's. Nil removes it.
 func (d *Disk) Intercept(hook func(op string) error) {
 	d.mu.Lock()
@@ -59,7 +60,7 @@ func (d *Disk) Clone() *Disk {
 	fill := func(to, from map[string]*file) {
 		for name, f := range from {
 			if copies[f] == nil {
-				copies[f] = &file{clone, bytes.Clone(f.data), f.synced}
+				copies[f] = &file{disk: clone, data: bytes.Clone(f.data), synced: f.synced}
 			}
 			to[name] = copies[f]
 		}
@@ -67,6 +68,15 @@ func (d *Disk) Clone() *Disk {
 	fill(clone.files, d.files)
 	fill(clone.durable, d.durable)
 	return clone
+}
+
+// Evict empties the page cache.
+func (d *Disk) Evict() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, f := range d.files {
+		f.cached = nil
+	}
 }
 
 // Edit lets change alter a file's bytes in place, as rot would.
@@ -199,7 +209,11 @@ func (f *file) Write(p []byte) (int, error) {
 }
 
 func (f *file) ReadAt(p []byte, at int64) (n int, err error) {
-	err = f.disk.do("read", func() (err error) { n, err = bytes.NewReader(f.data).ReadAt(p, at); return err })
+	op := "read"
+	if f.Cached(at, at+int64(len(p))) {
+		op = "recall"
+	}
+	err = f.disk.do(op, func() (err error) { n, err = bytes.NewReader(f.data).ReadAt(p, at); return err })
 	return n, err
 }
 
@@ -208,5 +222,20 @@ func (f *file) Sync() error {
 }
 
 func (f *file) InMemory() bool { return false }
-func (f *file) Uncache()       {}
 func (f *file) Close() error   { return nil }
+
+func (f *file) Uncache() {
+	f.disk.mu.Lock()
+	defer f.disk.mu.Unlock()
+	f.cached = nil
+}
+
+func (f *file) Cached(from, to int64) bool {
+	f.disk.mu.Lock()
+	defer f.disk.mu.Unlock()
+	return slices.ContainsFunc(f.cached, func(s segment.Span) bool { return s.From <= from && to <= s.To })
+}
+
+func (f *file) Cache(from, to int64) (read int64, err error) {
+	return to - from, f.disk.do("read", func() error { f.cached = append(f.cached, segment.Span{From: from, To: to}); return nil })
+}
