@@ -44,6 +44,7 @@ func (d Defect) In(env node.Env, active func() bool) node.Env {
 			return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 				if r.Method == http.MethodPut && strings.HasPrefix(r.URL.Path, rpc.Prefix) && active() {
 					_, _ = io.Copy(io.Discard, r.Body) // if the sender has gone, so has the copy
+					_, _ = w.Write(make([]byte, 8))    // the receipt of a durable one
 					return
 				}
 				next.ServeHTTP(w, r)

@@ -93,7 +93,7 @@ func tear(path string, r *rand.Rand) error {
 
 // Open is segment.Dir with notes. Whatever is on the disk now counts as synced.
 func Open(dir string) segment.Disk {
-	d := &disk{Disk: segment.Dir(dir), Notes: Notes(dir)}
+	d := &disk{Disk: segment.Dir(dir), Notes: Notes(dir), spins: dir[len(dir)-1]%2 == 1}
 	for _, kind := range []string{newData, newEntry, removed} {
 		if err := errors.Join(os.RemoveAll(d.path(kind)), os.MkdirAll(d.path(kind), 0o700)); err != nil {
 			panic(err) // a run without notes would prove nothing
@@ -105,6 +105,8 @@ func Open(dir string) segment.Disk {
 type disk struct {
 	segment.Disk
 	Notes
+	// spins says that each sync takes as long as a spinning disk's, so that jobs put theirs off. So it is for a directory with an odd number.
+	spins bool
 	// entries keeps a sync from taking a note whose file has yet to be made.
 	entries sync.Mutex
 }
@@ -112,6 +114,8 @@ type disk struct {
 func (d *disk) dawdle() {
 	if d.has(Slow) {
 		time.Sleep(1500 * time.Millisecond)
+	} else if d.spins {
+		time.Sleep(10 * time.Millisecond)
 	}
 }
 

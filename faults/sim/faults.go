@@ -49,7 +49,7 @@ const (
 // faultsAt returns those that differ at some kind of step.
 func faultsAt(name string) []Fault {
 	switch kind, what, _ := strings.Cut(name, ":"); {
-	case kind == "disk" && slices.Contains([]string{"stat", "open", "read", "read-scratch"}, what):
+	case kind == "disk" && slices.Contains([]string{"stat", "open", "read", "recall", "read-scratch"}, what):
 		return []Fault{Fail, Stall}
 	case kind == "disk":
 		return []Fault{Fail, Full, Stall, Crash, Blackout}

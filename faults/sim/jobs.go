@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"time"
+
 	"github.com/kestrel-ridge/chirpdb/client"
 	"github.com/kestrel-ridge/chirpdb/faults/history"
 	"github.com/kestrel-ridge/chirpdb/faults/workload"
@@ -41,6 +43,19 @@ var jobScenarios = map[string]scenario{
 		s.begin()
 		s.Job(a, r)
 	},
+	"spinning-transpose": func(s *stage) {
+		s.spinDisks()
+		a := s.Ingest("a")
+		s.begin()
+		s.Job(a, dedisperse("transpose", "spread", "sent", 2))
+	},
+	"spinning-long-job": func(s *stage) {
+		s.spinDisks()
+		a, r := s.Ingest("a"), dedisperse("subbands", "spread", "computed", 1)
+		r.Checkpoint = 0.001
+		s.begin()
+		s.Job(a, r)
+	},
 	"cancel": func(s *stage) {
 		a := s.Ingest("a")
 		s.begin()
@@ -61,6 +76,15 @@ var jobScenarios = map[string]scenario{
 		})()
 		s.Job(a, dedisperse("transpose", "stay", "", 2))
 	},
+}
+
+// spinDisks restarts every node on a disk that syncs as slowly as a spinning one, so that results are synced only before their commit.
+func (s *stage) spinDisks() {
+	up := s.down(false, s.running()...)
+	for _, m := range s.machines {
+		m.diskTime.Store(int64(10 * time.Millisecond))
+	}
+	up()
 }
 
 func dedisperse(method, placement, secondCopy string, dms ...float64) (r client.JobRequest) {

@@ -240,10 +240,25 @@ func TestPromisesHoldWhenANodeStartsAfterTheOthers(t *testing.T) {
 	}
 }
 
+// A crash of the caller has another driver take over.
+func TestResultsOnSpinningDisksCountOnlyOnceTheyAreSynced(t *testing.T) {
+	for i, c := range []Case{
+		{Scenario: "spinning-transpose", Fault: Blackout, Step: "get:samples", Nth: 1},
+		{Scenario: "spinning-transpose", Fault: Fail, Step: "disk:sync", Nth: 1},
+		{Scenario: "spinning-long-job", Fault: Blackout, Step: "call:replica.sync", Nth: 5},
+		{Scenario: "spinning-long-job", Fault: CrashCaller, Step: "call:replica.sync", Nth: 1},
+	} {
+		if c.Seed = uint64(i); run(t, c).Struck == 0 {
+			t.Errorf("%s met no fault", c)
+		}
+	}
+}
+
 func TestDefectsAreCaught(t *testing.T) {
 	for what, c := range map[string]Case{
 		"a recording that was not synced": {Scenario: "ingest", Defect: defect.NoSync, Fault: Blackout, Step: "post:ingest.close", Nth: 1},
 		"a result that was not synced":    {Scenario: "transpose", Defect: defect.NoSync, Fault: Blackout, Step: "get:samples", Nth: 1},
+		"a sync that was put off":         {Scenario: "spinning-transpose", Defect: defect.NoSync, Fault: Blackout, Step: "get:samples", Nth: 1},
 		"a copy that was not stored":      {Scenario: "swap-disk", Defect: defect.OneCopy},
 	} {
 		t.Run(what, func(t *testing.T) {

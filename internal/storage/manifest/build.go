@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 )
@@ -50,6 +51,10 @@ func (b *Builder) Add(pieces ...replica.Piece) error {
 		p, err := unpacked(p)
 		if err != nil {
 			return err
+		}
+		//guard:list-only-synced p.Unsynced()
+		if p.Unsynced() {
+			return errs.Internal.Errorf("box %+v can't be listed, since a copy of it has not been synced", p.Box)
 		}
 		if len(b.rest.Pieces) >= b.Leaf || b.gaps >= leafGaps {
 			if _, err := b.Flush(); err != nil {

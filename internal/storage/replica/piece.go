@@ -24,6 +24,8 @@ type Site struct {
 type Copy struct {
 	Site
 	File segment.Name `json:"file"`
+	// Receipt is zero unless this is a job's new copy, which its disk has yet to be asked to sync. Secure does that.
+	Receipt segment.Receipt `json:"receipt,omitempty"`
 }
 
 // Piece is a stored box of samples: one row for each of its streams.

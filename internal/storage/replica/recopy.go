@@ -106,7 +106,7 @@ func replacement(p Piece, found []Condition, keep func(Condition) bool) (o Recop
 	return o, slices.Contains(o.To.Kept[:], nil)
 }
 
-// Secure returns pieces that are about to be committed, with a new copy for each
+// Secure returns pieces that are about to be committed, durable and with a new copy for each
 // that is in doubt. An audit looks only at what was committed before it began,
 // so if one has begun since the pieces were written, every copy is in doubt.
 func (s *Store) Secure(ctx context.Context, class segment.Class, owner uint64, pieces []Piece, audited bool) ([]Piece, error) {
@@ -129,6 +129,8 @@ func (s *Store) secure(ctx context.Context, class segment.Class, owner uint64, p
 			silent[c.Node], needed[c.Node] = true, needed[c.Node] || len(doubtful) == len(p.Copies)
 		}
 	}
+	written := pieces
+	pieces, synced := s.syncCopies(ctx, pieces, func(node int) bool { return needed[node] || !silent[node] })
 	found, err := s.Survey(ctx, pieces, ByName, func(node int) bool { return needed[node] || audited && !silent[node] })
 	if err != nil {
 		return nil, err
@@ -138,6 +140,7 @@ func (s *Store) secure(ctx context.Context, class segment.Class, owner uint64, p
 			if silent[c.Node] && !needed[c.Node] {
 				found[i][j] = max(found[i][j], Away)
 			}
+			found[i][j] = max(found[i][j], synced(c))
 		}
 		if AllSound(found[i]) && s.Maintained(roster, p.Copies[0].Node) && s.Maintained(roster, p.Copies[1].Node) {
 			found[i][1] = Leaving
@@ -154,7 +157,6 @@ func (s *Store) secure(ctx context.Context, class segment.Class, owner uint64, p
 	if len(orders) == 0 {
 		return pieces, nil
 	}
-	pieces = slices.Clone(pieces)
 	made, failures := s.RecopyAll(ctx, orders)
 	var lost LostError
 	for k, i := range at {
@@ -162,7 +164,7 @@ func (s *Store) secure(ctx context.Context, class segment.Class, owner uint64, p
 		case failures[k] == nil:
 			pieces[i] = made[k]
 		case ctx.Err() == nil && LostForGood(found[i]):
-			lost.add(pieces[i])
+			lost.add(written[i]) // as the job knows it
 		default:
 			return nil, failures[k]
 		}

@@ -33,7 +33,7 @@ func (s *Store) Restore(ctx context.Context, class segment.Class, p Piece, to Co
 		if err := s.FetchSpan(ctx, class, p, segment.Span{To: p.Size}, data); err != nil {
 			return err
 		}
-		store := func(data []byte) error { return s.put(ctx, class, to, true, &source{feed: ready(data, nil)}) }
+		store := func(data []byte) error { return s.replace(ctx, class, to, &source{feed: ready(data, nil)}) }
 		//guard:restore-member-sum !p.Stripe.Members[p.Role].Has(data)
 		if p.Stripe != nil && !p.IsUnwritten() && !p.Stripe.Members[p.Role].Has(data) {
 			return s.decode(ctx, class, p.Stripe, p.Role, data, store)
@@ -55,5 +55,5 @@ func (s *Store) Overwrite(ctx context.Context, to Copy, data []byte) error {
 func (s *Store) putWhole(ctx context.Context, class segment.Class, to Copy, from *feed) error {
 	ctx, cancel := context.WithTimeout(ctx, s.writes.timeout(int64(len(from.data)), leastWriteTimeout)+hung)
 	defer cancel()
-	return s.put(ctx, class, to, true, &source{feed: from})
+	return s.replace(ctx, class, to, &source{feed: from})
 }

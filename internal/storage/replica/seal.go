@@ -147,7 +147,7 @@ func (s *Store) placeData(ctx context.Context, o Sealing, st *Stripe) (copied in
 			}
 			home := o.Homes[role]
 			from := p.Copies[max(0, slices.IndexFunc(p.Copies, func(c Copy) bool { return c.Site == home }))]
-			st.Members[role] = Member{Copy: Copy{home, from.File.As(o.Owner)}, Size: p.Size, Rows: true}
+			st.Members[role] = Member{Copy: Copy{Site: home, File: from.File.As(o.Owner)}, Size: p.Size, Rows: true}
 			if linked[role] = from.Site == home && s.Link(ctx, []Copy{from}, o.Owner)[0] == nil; linked[role] {
 				return nil
 			}
@@ -166,7 +166,7 @@ func (s *Store) placeData(ctx context.Context, o Sealing, st *Stripe) (copied in
 // putMember writes a filler or some parity, under a new name.
 func (s *Store) putMember(ctx context.Context, o Sealing, role int, data []byte) (Member, error) {
 	size := int64(len(data))
-	m := Member{Copy: Copy{o.Homes[role], NewName(o.Owner)}, Size: size, Sum: Blob(size).SumOf(data)}
+	m := Member{Copy: Copy{Site: o.Homes[role], File: NewName(o.Owner)}, Size: size, Sum: Blob(size).SumOf(data)}
 	return m, s.putWhole(ctx, o.Class, m.Copy, ready(data, nil))
 }
 

@@ -15,7 +15,7 @@ func (r *Roster) SparePlaces(p Piece) (all []Copy) {
 	for _, c := range slices.CompactFunc(slices.Clone(p.Spare), func(a, b Copy) bool { return a.File == b.File }) {
 		for node, n := range r.Nodes {
 			for i := 0; i < len(n.Segments) && n.State != member.Removed; i++ {
-				all = append(all, Copy{Site{n.Segments[i], node}, c.File})
+				all = append(all, Copy{Site: Site{n.Segments[i], node}, File: c.File})
 			}
 		}
 	}

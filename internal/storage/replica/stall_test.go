@@ -96,7 +96,7 @@ func TestTwoRuinedCopiesRestoreEachOtherAndCanBeLinked(t *testing.T) {
 		}
 		c.must(c.stores[0].Restore(c.ctx, segment.Background, p, p.Copies[0]))
 		c.must(c.stores[0].Overwrite(c.ctx, p.Copies[1], data))
-		failures := c.stores[0].Link(c.ctx, append(p.Copies, Copy{Site{0, 0}, NewName(1)}), 2)
+		failures := c.stores[0].Link(c.ctx, append(p.Copies, Copy{Site: Site{0, 0}, File: NewName(1)}), 2)
 		if c.must(errors.Join(failures[:2]...)); !errors.Is(failures[2], errs.NotFound) {
 			t.Errorf("a missing file gave %v", failures[2])
 		}

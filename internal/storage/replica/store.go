@@ -7,7 +7,7 @@
 // The files, by what they do:
 //
 //	what is where  piece, roster, disks
-//	writing        write, stream and feed (as a piece is made), twins (copies that were computed twice), choose (where), withdraw (after a failure)
+//	writing        write, stream and feed (as a piece is made), twins (copies that were computed twice), choose (where), withdraw (after a failure), unsynced (before a commit)
 //	reading        read (samples), fetch (bytes); speeds times both, and transfer moves one copy
 //	stripes        stripe, code (the arithmetic), seal (writing one), solve and decode (one member from the rest), degraded (when a read does that), salvage (the pages that are left)
 //	upkeep         survey, recopy, restore, link, scrub
@@ -153,6 +153,7 @@ func (s *Store) Routes(mux *http.ServeMux) {
 	mux.HandleFunc("PUT "+putPath, s.servePut)
 	mux.HandleFunc("POST "+getPath, s.serveGet)
 	mux.Handle("POST "+inspectPath, rpc.JSON(s.inspectHere))
+	mux.Handle("POST "+syncPath, rpc.JSON(s.syncHere))
 	mux.Handle("POST "+recopyPath, rpc.JSON(s.recopyHere))
 	mux.Handle("POST "+sealPath, rpc.JSON(s.sealHere))
 	mux.Handle("POST "+restorePath, rpc.JSON(s.restoreHere))

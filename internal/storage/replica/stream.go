@@ -54,7 +54,7 @@ func (s *Store) StreamPiece(ctx context.Context, owner string, box signal.Box, s
 			defer earlyWrites.Release(1)
 		}
 		if w.err = ctx.Err(); w.err == nil {
-			w.piece, w.err = s.write(ctx, segment.Job, name, p, w.feed, Target{hints: hints}, func() uint64 { return w.rows.sum })
+			w.piece, w.err = s.write(ctx, segment.Job, name, p, w.feed, Target{hints: hints, deferSync: true}, func() uint64 { return w.rows.sum })
 		}
 	}
 	if w.begin = sync.OnceFunc(func() { go write() }); early {
@@ -104,7 +104,7 @@ func (w *Writer) pass() {
 	}
 }
 
-// Close returns the piece once its copies are durable.
+// Close returns the piece once its copies are written.
 func (w *Writer) Close() (Piece, error) {
 	defer w.Abort()
 	if w.given < int(w.feed.imageOf) {

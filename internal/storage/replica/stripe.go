@@ -40,7 +40,7 @@ func (st *Stripe) Valid() bool {
 func UnwrittenStripe(k int, homes []Site, name segment.Name, size int64) *Stripe {
 	st := &Stripe{K: k}
 	for role, home := range homes {
-		st.Members = append(st.Members, Member{Copy: Copy{home, name}, Size: size, Rows: role < k})
+		st.Members = append(st.Members, Member{Copy: Copy{Site: home, File: name}, Size: size, Rows: role < k})
 		name = NewName(name.Owner)
 	}
 	return st

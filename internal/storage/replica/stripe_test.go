@@ -118,7 +118,7 @@ func (c *cluster) sealing(m int, sizes ...int) (o Sealing, data [][]byte) {
 			continue
 		}
 		p := Piece{Box: signal.Box{Streams: 2, From: 100, To: 100 + int64(size)/4}, Size: int64(size)}
-		p.Sum, p.Copies = p.SumOf(data[role]), []Copy{{o.Homes[role-role%2], NewName(1)}}
+		p.Sum, p.Copies = p.SumOf(data[role]), []Copy{{Site: o.Homes[role-role%2], File: NewName(1)}}
 		c.must(c.stores[0].Overwrite(c.ctx, p.Copies[0], data[role]))
 		o.Pieces[role] = p
 	}
@@ -201,7 +201,7 @@ func TestASealedPieceIsLostOnlyWhenTooManyHomesSaySo(t *testing.T) {
 		c.must(read(pieces[2]))
 
 		c.nets[4].Start()
-		stray := Copy{Site{3, 1}, members[1].File.First()}
+		stray := Copy{Site: Site{3, 1}, File: members[1].File.First()}
 		c.must(c.stores[0].Overwrite(c.ctx, stray, data[1]))
 		p.Stripe = p.Stripe.At(p.Stripe.Sites())
 		p.Stripe.Elsewhere = []Copy{stray}
@@ -235,7 +235,7 @@ func TestAWrongDecodingIsNeitherServedNorStored(t *testing.T) {
 		}
 		falsify(0)
 		falsify(1)
-		to, got := Copy{Site{3, 1}, members[0].File}, make([]byte, p.Size)
+		to, got := Copy{Site: Site{3, 1}, File: members[0].File}, make([]byte, p.Size)
 		c.must(c.stores[1].Restore(c.ctx, segment.Background, p.Stripe.File(0), to)) // which first takes the source that it has at hand
 		c.holds(Piece{Box: p.Box, Size: p.Size, Sum: p.Sum, Copies: []Copy{to}}, 1, data[0])
 

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -28,7 +29,7 @@ import (
 
 const (
 	putPath  = "/node/replica/put"
-	putQuery = "segment=%d&class=%d&replace=%t&image=%d&crc=%d&file=%s"
+	putQuery = "segment=%d&class=%d&replace=%t&defer=%t&image=%d&crc=%d&file=%s"
 	getPath  = "/node/replica/get"
 )
 
@@ -88,34 +89,51 @@ func (s *Store) local(id int) (*segment.Segment, error) {
 // putting says how a copy is to be written.
 type putting struct {
 	Copy
-	class   segment.Class
-	replace bool
-	imageOf int64 // as in feed; an image replaces nothing
-	crc     int64 // as in Target, or negative
+	class     segment.Class
+	replace   bool
+	deferSync bool  // as in Target; it is then a job's, and replaces nothing
+	imageOf   int64 // as in feed; only with deferSync
+	crc       int64 // as in Target, or negative
 }
 
-// put writes one copy durably.
-func (s *Store) put(ctx context.Context, class segment.Class, to Copy, replace bool, from *source) error {
+// replace writes one copy durably, in place of any that has its name.
+func (s *Store) replace(ctx context.Context, class segment.Class, to Copy, from *source) error {
+	_, err := s.put(ctx, putting{Copy: to, class: class, replace: true}, from)
+	return err
+}
+
+// put writes one copy. It is durable if its receipt is zero.
+func (s *Store) put(ctx context.Context, to putting, from *source) (receipt segment.Receipt, _ error) {
 	size := int64(len(from.data))
-	how := putting{to, class, replace, from.imageOf, -1}
-	if from.crc != nil {
-		how.crc = int64(*from.crc)
+	if to.imageOf, to.crc = from.imageOf, -1; from.crc != nil {
+		to.crc = int64(*from.crc)
 	}
 	if to.Node == s.self {
-		return unlessEnded(ctx, func() error { return s.putLocal(ctx, how, size, from.open(ctx)) })
+		var given segment.Receipt // by a write that may outlive the call
+		err := unlessEnded(ctx, func() (err error) {
+			given, err = s.putLocal(ctx, to, size, from.open(ctx))
+			return err
+		})
+		if err != nil {
+			return 0, err
+		}
+		return given, nil
 	}
-	path := fmt.Sprintf("%s?"+putQuery, putPath, to.Segment, class, replace, from.imageOf, how.crc, to.File)
+	path := fmt.Sprintf("%s?"+putQuery, putPath, to.Segment, to.class, to.replace, to.deferSync, to.imageOf, to.crc, to.File)
 	reply, err := s.peers.Send(rpc.Hurried(ctx, false), to.Node, http.MethodPut, path, rpc.Body{Size: size, Open: from.open, Whole: from.whole})
 	if err != nil {
-		return err
+		return 0, err
 	}
-	return reply.Close()
+	if to.deferSync {
+		err = binary.Read(reply, binary.LittleEndian, &receipt)
+	}
+	return receipt, cmp.Or(err, reply.Close())
 }
 
-func (s *Store) putLocal(ctx context.Context, to putting, size int64, r io.Reader) error {
+func (s *Store) putLocal(ctx context.Context, to putting, size int64, r io.Reader) (segment.Receipt, error) {
 	seg, err := s.local(to.Segment)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	if to.class == segment.Interactive {
 		defer priority.Begin(ctx)()
@@ -124,25 +142,27 @@ func (s *Store) putLocal(ctx context.Context, to putting, size int64, r io.Reade
 		r = segment.Checked{Reader: r, CRC: uint32(to.crc)}
 	}
 	switch {
-	case to.imageOf > 0:
-		return seg.WriteImage(ctx, to.class, to.File, to.imageOf, r)
+	case to.deferSync:
+		return seg.WriteResult(ctx, to.File, cmp.Or(to.imageOf, size), r, to.imageOf > 0)
 	case to.replace:
-		return seg.Replace(ctx, to.class, to.File, size, r)
+		return 0, seg.Replace(ctx, to.class, to.File, size, r)
 	}
-	return seg.Write(ctx, to.class, to.File, size, r)
+	return 0, seg.Write(ctx, to.class, to.File, size, r)
 }
 
 func (s *Store) servePut(w http.ResponseWriter, r *http.Request) {
 	var to putting
 	var name string
-	_, err := fmt.Sscanf(r.URL.RawQuery, putQuery, &to.Segment, &to.class, &to.replace, &to.imageOf, &to.crc, &name)
+	_, err := fmt.Sscanf(r.URL.RawQuery, putQuery, &to.Segment, &to.class, &to.replace, &to.deferSync, &to.imageOf, &to.crc, &name)
 	if err != nil || to.File.UnmarshalText([]byte(name)) != nil || r.ContentLength <= 0 || to.imageOf != 0 && segment.ImageSize(to.imageOf) != r.ContentLength {
 		httperr.Write(w, errs.Invalid.Errorf("malformed write %q", r.URL.RawQuery))
 		return
 	}
-	if err := s.putLocal(r.Context(), to, r.ContentLength, r.Body); err != nil {
+	if receipt, err := s.putLocal(r.Context(), to, r.ContentLength, r.Body); err != nil {
 		_, _ = io.Copy(io.Discard, r.Body) // so that the sender hears why, not a reset
 		httperr.Write(w, err)
+	} else if to.deferSync {
+		_ = binary.Write(w, binary.LittleEndian, receipt) // the sender fails without it
 	}
 }
 

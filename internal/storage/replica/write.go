@@ -37,15 +37,15 @@ type Hints struct {
 	Local func() (end func(bytes int64))
 }
 
-// WritePiece stores a box of a result durably on two nodes: this one, if it is
+// WritePiece stores a box of a result on two nodes: this one, if it is
 // fit, and unless hints say Alone another. The owner must be registered. Every
-// call makes new files, and those that are never published are collected.
+// call makes new files, and those that are never published are collected. They are durable only once Secure has returned them.
 func (s *Store) WritePiece(ctx context.Context, owner string, box signal.Box, data []byte, hints Hints) (Piece, error) {
 	if err := checkRows(box, int64(len(data))); err != nil {
 		return Piece{}, err
 	}
 	p := Piece{Box: box, Size: int64(len(data))}
-	return s.Write(ctx, segment.Job, NewName(OwnerID(owner)), p, data, Target{hints: hints})
+	return s.Write(ctx, segment.Job, NewName(OwnerID(owner)), p, data, Target{hints: hints, deferSync: true})
 }
 
 func checkRows(box signal.Box, size int64) error {
@@ -75,6 +75,8 @@ type Target struct {
 	result bool // it may not use room that is reserved for ingest
 	// essential says that it may go on a disk that counts as full.
 	essential bool
+	// deferSync lets its copies have receipts.
+	deferSync bool
 }
 
 // kept returns the kept copies as attempts that have succeeded.
@@ -123,6 +125,7 @@ func (s *Store) write(ctx context.Context, class segment.Class, name segment.Nam
 	attempts := to.kept()
 	type outcome struct {
 		*attempt
+		receipt segment.Receipt
 		failure error
 	}
 	outcomes := make(chan outcome)
@@ -136,15 +139,15 @@ func (s *Store) write(ctx context.Context, class segment.Class, name segment.Nam
 			if !ok || len(attempts) == maxAttempts {
 				continue
 			}
-			a := &attempt{Copy: Copy{site, name}, role: role}
+			a := &attempt{Copy: Copy{Site: site, File: name}, role: role}
 			attempts = append(attempts, a)
 			end := s.writes.begin(site, p.Size)
 			running.Go(func() {
 				from := &source{feed: data}
-				err := s.putTimed(ctx, class, a.Copy, from, to.hints)
+				receipt, err := s.putTimed(ctx, putting{Copy: Copy{Site: site, File: name}, class: class, deferSync: to.deferSync}, from, to.hints)
 				end(err == nil, time.Duration(from.idle.Load()))
 				select {
-				case outcomes <- outcome{a, err}:
+				case outcomes <- outcome{a, receipt, err}:
 				case <-ctx.Done():
 				}
 			})
@@ -197,7 +200,7 @@ func (s *Store) write(ctx context.Context, class segment.Class, name segment.Nam
 			if o.unwatch != nil {
 				o.unwatch()
 			}
-			if o.failure == nil {
+			if o.Receipt = o.receipt; o.failure == nil {
 				made = append(made, o.Copy)
 			} else if data.spoilt() { // which is no fault of that disk
 				cancel()
@@ -245,14 +248,14 @@ func (s *Store) endWatches(attempts []*attempt) {
 	}
 }
 
-func (s *Store) putTimed(ctx context.Context, class segment.Class, to Copy, from *source, hints Hints) error {
+func (s *Store) putTimed(ctx context.Context, to putting, from *source, hints Hints) (segment.Receipt, error) {
 	if to.Node == s.self && hints.Local != nil {
 		from.meter = &meter{begin: hints.Local}
 		from.meter.resume(0)
 	}
-	err := s.put(ctx, class, to, false, from)
+	receipt, err := s.put(ctx, to, from)
 	from.meter.stop(err == nil)
-	return err
+	return receipt, err
 }
 
 func (a *attempt) pending() bool   { return !a.done && a.err == nil }

@@ -25,7 +25,7 @@ func (d deadDisk) Create(name string, size int64) (segment.File, error) {
 
 // It finds the methods by reflection, so that it covers any that is added.
 func TestNoCallWaitsForADiskThatIsFoundHung(t *testing.T) {
-	transfers := []string{"Read", "Reread", "Write", "WriteImage", "Replace"} // their callers give up those under way
+	transfers := []string{"Read", "Reread", "Write", "WriteResult", "Replace"} // their callers give up those under way
 	for method := range reflect.TypeFor[*segment.Segment]().Methods() {
 		for _, underWay := range []bool{false, true} {
 			if underWay && (method.Name == "Probe" || slices.Contains(transfers, method.Name)) {

@@ -1,9 +1,6 @@
 package segment
 
 import (
-	"context"
-	"io"
-
 	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
 )
 
@@ -39,9 +36,4 @@ func (i *Image) Cover(n int) int {
 		return n + len(i.trailer.finish())
 	}
 	return n
-}
-
-// WriteImage is Write for a reader of the whole Image of a file with size bytes of data.
-func (s *Segment) WriteImage(ctx context.Context, c Class, name Name, size int64, r io.Reader) error {
-	return s.write(ctx, c, name, contents{r, layout(size), true})
 }

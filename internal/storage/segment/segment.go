@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	mathrand "math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
@@ -52,6 +53,8 @@ type Segment struct {
 	mending    sync.Map // the names that mendSoon has in hand
 	unfinished sync.Map // of path to *claim: the files that are being written
 	renaming   ioLock   // held while a path changes hands
+
+	deferred deferred
 
 	names struct {
 		ioLock                // held during a sync of the directory
@@ -105,6 +108,8 @@ func (l ioLock) TryLock() bool {
 func Open(id int, disk Disk, damaged func(Name)) *Segment {
 	s := &Segment{ID: id, disk: disk, damaged: damaged, totals: newTotals(), changed: map[Name]int64{}, rotten: map[Name]bool{}, ruined: map[Name]bool{}, extents: newExtents()}
 	s.names.ioLock, s.indexing.ioLock, s.renaming = make(ioLock, 1), make(ioLock, 1), make(ioLock, 1)
+	s.deferred.syncing = make(ioLock, 1)
+	s.deferred.lapses.Store(1 + mathrand.Uint64N(1<<62))
 	s.awake, s.hang = context.WithCancelCause(context.Background())
 	s.failure, s.trial.looked = errors.New("it is not mounted"), monotonic.Now()
 	s.Probe()
@@ -185,6 +190,8 @@ func (s *Segment) examine() (returned bool) {
 	failed := s.Status().Failure != nil || len(s.answering(older)) < len(older) || len(s.answering(directories(s.disk)[1:])) > len(older)
 	var err error
 	if failed {
+		//guard:receipt-mount s.deferred.lapses.Add(1) => s.deferred.lapses.Load()
+		s.deferred.lapses.Add(1)
 		probe, err = s.mount()
 		older = s.answering(directories(s.disk)[1:])
 	} else {
@@ -264,8 +271,8 @@ func (s *Segment) Has(name Name, size int64) bool { return s.Check(name, size) =
 func (s *Segment) Check(name Name, size int64) error {
 	err := s.unlessHung(func() error {
 		stored, err := s.disk.Size(name.String())
-		if s.isUnfinished(name) {
-			return fs.ErrNotExist
+		if err := s.unfinishedAs(name); err != nil {
+			return err
 		}
 		if err == nil && stored != layout(size).storedSize() && stored != layout(size).version1Size() {
 			return io.ErrUnexpectedEOF
@@ -277,7 +284,7 @@ func (s *Segment) Check(name Name, size int64) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	switch {
-	case s.failure != nil || shortage(err):
+	case s.failure != nil || shortage(err) || errors.Is(err, errDeferred):
 		return errs.Unavailable.Errorf("segment %d can't look for file %s: %w", s.ID, name, cmp.Or(s.failure, err))
 	case errors.Is(err, fs.ErrNotExist):
 		return errs.NotFound.Errorf("segment %d lacks file %s", s.ID, name)

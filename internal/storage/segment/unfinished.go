@@ -1,14 +1,23 @@
 package segment
 
+import (
+	"errors"
+	"io/fs"
+	"sync/atomic"
+)
+
 // A write that has been given up can linger, and all tries at a piece have one name. So by the time that it
 // fails, its path may have gone to a good copy. The segment therefore knows which write each unfinished path belongs to.
 
-// claim is one write's hold on its path. It is not empty, so that each has its own address.
-type claim struct{ path string }
+// claim is one write's hold on its path.
+type claim struct {
+	path    string
+	written atomic.Bool // it only awaits a sync
+}
 
 // claimPath notes a file that has just been created.
 func (s *Segment) claimPath(path string) *claim {
-	c := &claim{path}
+	c := &claim{path: path}
 	s.unfinished.Store(path, c)
 	return c
 }
@@ -39,8 +48,14 @@ func (s *Segment) takePath(from, path string) error {
 	return s.remountedOr(from, err)
 }
 
-// isUnfinished reports whether a file is still being written. It may have its whole length, but has not been synced.
-func (s *Segment) isUnfinished(name Name) bool {
-	_, is := s.unfinished.Load(name.String())
-	return is
+var errDeferred = errors.New("it awaits a sync")
+
+// unfinishedAs returns the error for a file that is still being written, or nil. It may have its whole length, but has not been synced.
+func (s *Segment) unfinishedAs(name Name) error {
+	if c, is := s.unfinished.Load(name.String()); !is {
+		return nil
+	} else if c.(*claim).written.Load() {
+		return errDeferred
+	}
+	return fs.ErrNotExist
 }

@@ -8,6 +8,7 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
+	"sync"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
@@ -29,7 +30,7 @@ func chunkOf(f File) int64 {
 // nothing behind, and an existing file is never touched. If r is a memory.Lender, its
 // bytes are not copied, and may be reused once ctx has ended: the file is then never finished.
 func (s *Segment) Write(ctx context.Context, c Class, name Name, size int64, r io.Reader) error {
-	return s.write(ctx, c, name, contents{r, layout(size), false})
+	return s.write(ctx, c, name, contents{from: r, layout: layout(size)})
 }
 
 // Checked is data for Write or Replace, with the CRC-32 that its sender took. The file is not made unless the data has that.
@@ -47,6 +48,8 @@ type contents struct {
 	from   io.Reader
 	layout layout
 	image  bool
+	// deferred, unless it is nil, lets the file's sync be put off, and is set if it was.
+	deferred *bool
 }
 
 func (s *Segment) write(ctx context.Context, c Class, name Name, in contents) error {
@@ -61,7 +64,7 @@ func (s *Segment) write(ctx context.Context, c Class, name Name, in contents) er
 // Replace is Write for a file that may exist, perhaps damaged. The new one takes its place in one step, and keeps its label.
 func (s *Segment) Replace(ctx context.Context, c Class, name Name, size int64, r io.Reader) error {
 	draft, failures := s.newDraft(), s.names.failures.Load()
-	if err := s.create(ctx, c, draft, name, contents{r, layout(size), false}); err != nil {
+	if err := s.create(ctx, c, draft, name, contents{from: r, layout: layout(size)}); err != nil {
 		return err
 	}
 	//guard:sort-replaced errors.Is(err, fs.ErrNotExist) => err == nil || true
@@ -77,7 +80,7 @@ func (s *Segment) Replace(ctx context.Context, c Class, name Name, size int64, r
 	return s.syncNames(failures)
 }
 
-// create durably makes a file at path, with the checksums of name.
+// create makes a file at path, with the checksums of name. It is durable, unless in says otherwise.
 func (s *Segment) create(ctx context.Context, c Class, path string, name Name, in contents) error {
 	if err := context.Cause(s.whileAwake()); err != nil {
 		return err
@@ -96,9 +99,20 @@ func (s *Segment) create(ctx context.Context, c Class, path string, name Name, i
 		return s.writeFailed(err)
 	}
 	claim := s.claimPath(path)
-	named := make(chan error, 1) // the name becomes durable while the data is written
-	go func() { named <- s.syncNames(failures) }()
-	err = s.fill(ctx, max(c, Interactive), f, name, in)
+	named := make(chan error, 1)
+	syncName := sync.OnceFunc(func() { go func() { named <- s.syncNames(failures) }() })
+	if in.deferred == nil {
+		syncName() // the name becomes durable while the data is written
+	}
+	c = max(c, Interactive)
+	err = s.fill(ctx, c, f, name, in)
+	if err == nil && in.deferred != nil && s.deferSync(deferredFile{f, name, claim}) {
+		*in.deferred = true
+		return nil
+	}
+	if syncName(); err == nil {
+		err = s.queue.do(ctx, c, func() error { return s.writeFailed(s.timeSync(f.Sync)) })
+	}
 	if err = cmp.Or(err, <-named, s.writeFailed(f.Close())); err == nil {
 		err = s.inPlace(path)
 	}
@@ -131,13 +145,10 @@ func (s *Segment) syncNames(failures int64) error {
 	return nil
 }
 
-// fill writes and syncs a file.
+// fill writes a file.
 func (s *Segment) fill(ctx context.Context, c Class, f File, name Name, in contents) error {
 	if in.image {
-		if err := s.pour(ctx, c, f, in.from, in.layout.storedSize(), func([]byte, int64) {}, func([]byte) {}); err != nil {
-			return err
-		}
-		return s.queue.do(ctx, c, func() error { return s.writeFailed(s.timeSync(f.Sync)) })
+		return s.pour(ctx, c, f, in.from, in.layout.storedSize(), func([]byte, int64) {}, func([]byte) {})
 	}
 	room := memory.Get(in.layout.trailerSize())
 	defer room.Release()
@@ -154,10 +165,8 @@ func (s *Segment) fill(ctx context.Context, c Class, f File, name Name, in conte
 		return ErrChanged
 	}
 	return s.queue.do(ctx, c, func() error {
-		if _, err := f.Write(trailer.finish()); err != nil {
-			return s.writeFailed(err)
-		}
-		return s.writeFailed(s.timeSync(f.Sync))
+		_, err := f.Write(trailer.finish())
+		return s.writeFailed(err)
 	})
 }
 
