@@ -54,6 +54,7 @@ type Checkup struct {
 	mu struct {
 		sync.Mutex
 		disks     map[int][]time.Duration // replaced, and never changed
+		probes    map[int]health.Probe
 		seen      map[int]sighting
 		heard     map[int]heard
 		overslept []time.Duration
@@ -153,7 +154,7 @@ func (c *Checkup) report() health.Report {
 	load, _ := c.Load()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	r := health.Report{Node: c.Members.Self(), Boot: c.Members.OwnBoot(), Load: load, Disks: c.mu.disks, Lags: c.Lags(), Seen: map[int]health.Sighting{}}
+	r := health.Report{Node: c.Members.Self(), Boot: c.Members.OwnBoot(), Load: load, Disks: c.mu.disks, Probes: c.mu.probes, Lags: c.Lags(), Seen: map[int]health.Sighting{}}
 	if n := len(c.mu.overslept); n > 0 {
 		r.Overslept = slices.Sorted(slices.Values(c.mu.overslept))[n/2]
 	}

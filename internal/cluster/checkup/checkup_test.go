@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/memnet"
@@ -139,4 +140,32 @@ func TestADiskIsTimedByWhatItGetsDone(t *testing.T) {
 	if got := fmt.Sprint(c.timeDisks(t.Context(), timers, 0.5)); got != want {
 		t.Errorf("alone, and then beside a hog: got %s, want %s", got, want)
 	}
+}
+
+// idleDisk does nothing but probes, each of which takes some time.
+type idleDisk struct {
+	took, busy time.Duration
+	probes     int64
+}
+
+func (d *idleDisk) Work() (time.Duration, int64, bool) { return d.busy, d.probes, false }
+func (d *idleDisk) Exercise(context.Context)           { d.busy, d.probes = d.busy+d.took, d.probes+1 }
+
+func TestASpinningDiskIsProbedSeldomUntilItSlows(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk, timers := &idleDisk{}, map[int]*diskTimer{0: {idle: idleRounds}}
+		c := New(Config{Timeouts: func() timeouts.Table { return timeouts.For(3) }, Disks: map[int]Disk{0: disk}, DiskOf: func(int) string { return "" }})
+		probes := func(took time.Duration) int64 {
+			before := disk.probes
+			disk.took = took
+			for range 100 {
+				c.timeDisks(t.Context(), timers, 1)
+				synctest.Wait()
+			}
+			return disk.probes - before
+		}
+		if sound, slow := probes(37*time.Millisecond), probes(400*time.Millisecond); sound > 18 || slow < 90 || !timers[0].probe.Latest {
+			t.Errorf("100 rounds had %d probes, and %d once it was slow. The last was %+v", sound, slow, timers[0].probe)
+		}
+	})
 }

@@ -1,6 +1,7 @@
 package checkup
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -9,9 +10,12 @@ import (
 )
 
 const (
-	// A disk with nothing under way is given something to do every idleRounds, or in every round while it takes longer than doubtfulOp.
-	idleRounds = 3
+	// A disk with nothing under way is probed every idleRounds, or so much less often that its usual probe takes one part in probeShare of its time.
+	idleRounds, probeShare = 3, 200
+	// It is probed in every round while an operation takes longer than doubtfulOp, and twice as long as that probe.
 	doubtfulOp = 10 * time.Millisecond
+	// longestUsual is more than a sound spinning disk takes for a probe.
+	longestUsual = 50 * time.Millisecond
 )
 
 // Disk is a segment's disk. It is timed by the time that it was busy, over the operations that it ended.
@@ -30,6 +34,16 @@ type diskTimer struct {
 	ended  int64
 	idle   int // rounds since it was last exercised
 	rounds []time.Duration
+	// probing says that it has been exercised since its last time.
+	probing bool
+	probe   health.Probe
+	usual   time.Duration // its quickest probe, up to longestUsual
+}
+
+// due reports whether to probe the disk, if it is idle, given the time of each operation in this round.
+func (t *diskTimer) due(each, round time.Duration) bool {
+	doubtful := each > doubtfulOp && (each > 2*t.usual || len(t.rounds) < health.KeptDiskRounds)
+	return doubtful || t.idle >= max(idleRounds, int(probeShare*t.usual/round))
 }
 
 // measure times the node's own disks in each round.
@@ -42,9 +56,20 @@ func (c *Checkup) measure(ctx context.Context) {
 		_, share := c.Load()
 		disks := c.timeDisks(ctx, timers, share)
 		c.mu.Lock()
-		c.mu.disks = disks
+		c.mu.disks, c.mu.probes = disks, probesOf(timers)
 		c.mu.Unlock()
 	}
+}
+
+// probesOf returns those that are long enough to bear on a verdict.
+func probesOf(timers map[int]*diskTimer) map[int]health.Probe {
+	probes := map[int]health.Probe{}
+	for segment, t := range timers {
+		if t.probe.Matters() {
+			probes[segment] = t.probe
+		}
+	}
+	return probes
 }
 
 // timeDisks ends a round. A segment is charged only for its share of a disk that other segments or programs use too.
@@ -52,17 +77,20 @@ func (c *Checkup) timeDisks(ctx context.Context, timers map[int]*diskTimer, shar
 	type work struct {
 		busy  time.Duration
 		ended int64
+		probe bool // was all that it did
 	}
 	done, ofDisk := map[int]work{}, map[string]time.Duration{}
 	for segment, t := range timers {
 		busy, ended, working := c.Disks[segment].Work()
 		t.idle++
-		if w := (work{busy - t.busy, ended - t.ended}); w.ended > 0 || w.busy > c.round()/2 {
-			done[segment], t.busy, t.ended = w, busy, ended
-			ofDisk[c.DiskOf(segment)] += w.busy
+		if w := (work{busy - t.busy, ended - t.ended, t.probing && ended-t.ended <= 1}); w.ended > 0 || w.busy > c.round()/2 {
+			done[segment], t.busy, t.ended, t.probing = w, busy, ended, t.probing && working
+			if ofDisk[c.DiskOf(segment)] += w.busy; w.probe {
+				t.usual = min(w.busy, cmp.Or(t.usual, longestUsual))
+			}
 		}
-		if doubtful := done[segment].busy > doubtfulOp*time.Duration(done[segment].ended); !working && (doubtful || t.idle >= idleRounds) {
-			t.idle = 0
+		if w := done[segment]; !working && t.due(w.busy/time.Duration(max(1, w.ended)), c.round()) {
+			t.idle, t.probing = 0, true
 			go c.Disks[segment].Exercise(ctx) // which may hang
 		}
 	}
@@ -70,7 +98,10 @@ func (c *Checkup) timeDisks(ctx context.Context, timers map[int]*diskTimer, shar
 	for segment, t := range timers {
 		if w, ok := done[segment]; ok {
 			own := share * float64(w.busy) / float64(max(1, ofDisk[c.DiskOf(segment)]))
-			t.rounds = withLatest(t.rounds, time.Duration(own*float64(w.busy)/float64(max(1, w.ended))), health.KeptDiskRounds)
+			took := time.Duration(own * float64(w.busy) / float64(max(1, w.ended)))
+			if t.rounds, t.probe.Latest = withLatest(t.rounds, took, health.KeptDiskRounds), w.probe; w.probe {
+				t.probe.Took = took
+			}
 		}
 		all[segment] = t.rounds
 	}

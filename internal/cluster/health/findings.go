@@ -210,8 +210,12 @@ func (h Neighbourhood) disk(node, segment int) finding {
 	}
 	var peers []time.Duration
 	for other, r := range h {
-		for _, rounds := range r.Disks {
-			if other != node && len(rounds) > 0 {
+		for peer, rounds := range r.Disks {
+			switch {
+			case other == node || len(rounds) == 0:
+			case h[node].Probes[segment].Latest && r.Probes[peer].Took > 0: // a probe is compared only with probes
+				peers = append(peers, r.Probes[peer].Took)
+			default:
 				peers = append(peers, slices.Min(rounds))
 			}
 		}

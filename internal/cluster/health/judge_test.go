@@ -344,3 +344,15 @@ func TestAPictureSetsAsideVerdictsAgainstMostNodes(t *testing.T) {
 		t.Errorf("with three of four marked: %s", got)
 	}
 }
+
+func TestAProbeIsComparedOnlyWithProbes(t *testing.T) {
+	for probe, slow := range map[time.Duration]bool{37 * time.Millisecond: false, 500 * time.Millisecond: true} {
+		h := Neighbourhood{0: {Disks: map[int][]time.Duration{0: {probe, probe, probe}}, Probes: map[int]Probe{0: {probe, true}}}}
+		for node := 1; node < 4; node++ { // these have lately removed files
+			h[node] = Report{Disks: map[int][]time.Duration{node: {2 * time.Millisecond}}, Probes: map[int]Probe{node: {Took: 35 * time.Millisecond}}}
+		}
+		if f := h.disk(0, 0); f.slow != slow {
+			t.Errorf("%+v", f)
+		}
+	}
+}

@@ -34,10 +34,22 @@ type Report struct {
 	Overslept time.Duration `json:"overslept,omitempty"`
 	// Disks has, by segment, the time for each operation in its last rounds. See checkup.Disk.
 	Disks map[int][]time.Duration `json:"disks,omitempty"`
-	Lags  Lags                    `json:"lags,omitzero"`
+	// Probes has, by segment, the last of its rounds that had only a probe, if that Matters.
+	Probes map[int]Probe `json:"probes,omitempty"`
+	Lags   Lags          `json:"lags,omitzero"`
 	// Seen has what it has seen of the nodes that it watches.
 	Seen map[int]Sighting `json:"seen,omitempty"`
 }
+
+// Probe is the time of the small synced write that an idle disk is given. A spinning disk takes longer for that than for most of its work.
+type Probe struct {
+	Took time.Duration `json:"took"`
+	// Latest says that no round of other work has followed.
+	Latest bool `json:"latest,omitempty"`
+}
+
+// Matters reports whether the probe is long enough to change the limit for others.
+func (p Probe) Matters() bool { return p.Took > leastDiskOp/slowFactor }
 
 // Lags is what a node that keeps the catalog knows of its member, and of the others.
 type Lags struct {
