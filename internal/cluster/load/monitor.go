@@ -38,6 +38,8 @@ type Config struct {
 	Machine Machine
 	// DisksBusy, if set, gives how long each segment has had reads or writes under way.
 	DisksBusy func() map[int]time.Duration
+	// Heads, if set, gives Report.Heads.
+	Heads func() Heads
 	// DisksKept, if set, gives how much of the disks' free space results may not take, and how much of the rest would be freed for them.
 	DisksKept func() (kept, reclaimable int64)
 }
@@ -129,7 +131,9 @@ func (m *Monitor) Report() Report {
 		r.Stages[name] = stage.value()
 	}
 	m.mu.Unlock()
-	r.Usage = usage()
+	if r.Usage = usage(); r.Heads.Count > 0 {
+		r.Rates.Read, r.Rates.Write = r.Heads.Rate, r.Heads.Rate
+	}
 	return r
 }
 
@@ -216,6 +220,10 @@ func (m *Monitor) refresh() {
 	if m.config.DisksKept != nil {
 		kept, reclaimable = m.config.DisksKept()
 	}
+	var heads Heads
+	if m.config.Heads != nil {
+		heads = m.config.Heads()
+	}
 	now, err := m.config.Machine.readCounters(devices)
 	if err != nil {
 		m.warn.Do(func() { slog.Warn("some of this machine's load is hidden from the planner", "error", err) })
@@ -231,6 +239,7 @@ func (m *Monitor) refresh() {
 	defer m.mu.Unlock()
 	r := &m.report
 	m.made, r.DiskFree, r.DiskReclaimable, r.Disks = now.at, max(0, free-kept)+reclaimable, reclaimable, pools
+	r.Heads = heads
 	r.PoolCores = cmp.Or(len(now.allowed), runtime.NumCPU())
 	r.Cores = min(cmp.Or(m.config.Cores, runtime.GOMAXPROCS(0)), r.PoolCores)
 	r.Machine, r.Pool = m.machine, xxh3.HashString(fmt.Sprint(m.machine, now.allowed))

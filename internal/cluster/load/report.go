@@ -48,6 +48,8 @@ type Report struct {
 	Disks map[string]int64 `json:"disks,omitempty"`
 	// Rates has 0 for each that the node has yet to learn.
 	Rates Rates `json:"rates"`
+	// Heads is zero unless the node's disks spin.
+	Heads Heads `json:"heads,omitzero"`
 	// Reached is the most that the link has lately carried in a second, by the kernel's count. Rates.Wire
 	// is what fetches get, which is less than the link can do whenever their other end is the limit.
 	Reached float64 `json:"reached,omitempty"`
@@ -61,6 +63,14 @@ type Report struct {
 	// Worked is the core-seconds of arithmetic in the last few minutes: the
 	// evidence for this node's rates.
 	Worked float64 `json:"worked"`
+}
+
+// Heads is what a node's spinning disks have shown of themselves. Timing tasks would not show it,
+// since their reads often come from the page cache, and their writes end in the drive's.
+type Heads struct {
+	Count int     `json:"count"`
+	Rate  float64 `json:"rate"` // bytes a second of them all, whether read or written, in whole pieces
+	Sync  float64 `json:"sync"` // seconds
 }
 
 // Usage is what only the node's worker knows.

@@ -86,7 +86,7 @@ func (s *Planner) summarize(t *Alternatives, c *candidate) Alternative {
 	b := Alternative{
 		Method: c.method.Name, Placement: c.placement, Twice: c.shape.Twice, Relay: c.shape.Relay, Tasks: c.shape.Tasks,
 		Holders: holders, Others: len(c.nodes) - holders, AllToAll: c.method.AllToAll, Uneven: c.uneven,
-		Seconds: jobSeconds + c.Seconds + move.Seconds/jobs, Work: c.work + move.work/jobs, Serving: c.serving, Fill: fill,
+		Seconds: s.overhead + c.Seconds + move.Seconds/jobs, Work: c.work + move.work/jobs, Serving: c.serving, Fill: fill,
 		Memory: s.memory(c), Disk: s.disk(c), Spill: s.spillRoom(c),
 	}
 	for _, i := range c.nodes {

@@ -29,6 +29,7 @@ type node struct {
 	wire     float64
 	read     float64
 	write    float64
+	seeks    float64 // for each file that it writes
 	spared   bool    // see Spared
 	mirror   float64 // its fraction of a result's second copies
 
@@ -46,6 +47,9 @@ type cluster struct {
 	// trunk is the bytes a second between two rooms, or 0 if there is only one. across
 	// is the part of all traffic that takes it, in each direction.
 	trunk, across float64
+
+	// seeks is that of a usual node, and overhead is the seconds that any job takes beside its stages.
+	seeks, overhead float64
 
 	slowDisks []int // ids
 	typical   load.Rates
@@ -106,16 +110,26 @@ func newCluster(r Request) *cluster {
 		n.compute, n.handle = 1/(rates.Compute*cpu), 1/(rates.Handle*cpu)
 		n.diskPass = load.FileShare(c.typical)
 		n.read, n.write = 1/(rates.Read*disk), 1/(rates.Write*disk)
+		n.seeks = seeksOf(p)
 		n.budget, n.disk = float64(p.MemoryBudget), float64(p.DiskFree)
 		if !c.oneMachine {
 			n.wire = 1 / (rates.Wire * wireShare(p, trust))
 		}
 	}
+	c.seeks = median(r.Nodes, seeksOf)
+	c.overhead = jobSeconds + commitSyncs*median(r.Nodes, func(p *load.Report) float64 { return p.Heads.Sync })
 	c.findPools(r.Nodes)
 	c.findRooms(r.Nodes)
 	c.spare(r)
 	c.findSlowDisks()
 	return c
+}
+
+func seeksOf(p *load.Report) float64 {
+	if p.Heads.Count == 0 {
+		return 0
+	}
+	return fileSeeks / float64(p.Heads.Count)
 }
 
 // onOneMachine reports whether several nodes share one machine, and there is no other.

@@ -37,7 +37,7 @@ func (s *Planner) Explain(choice Choice, prices []Price) api.Explanation {
 			Apart: c.placement == Spread && s.input.holding(c.nodes) == 0, Price: prices[k].Total, MoveSeconds: c.move.Seconds,
 		}
 		p.Add(c.move.Cost)
-		p.Add(Cost{Seconds: jobSeconds + prices[k].Wait, Queue: prices[k].Wait})
+		p.Add(Cost{Seconds: s.overhead + prices[k].Wait, Queue: prices[k].Wait})
 		for _, st := range c.stages {
 			p.Tasks += st.Tasks
 		}

@@ -79,7 +79,7 @@ func (s *Planner) solve(c *candidate) {
 
 // prices returns the terms of usage, for one task of a stage on one core of a usual node.
 func (p *pricer) prices(t *traffic) ledger.Prices {
-	usual := node{diskPass: load.FileShare(p.typical), compute: 1 / p.typical.Compute, handle: 1 / p.typical.Handle, read: 1 / p.typical.Read, write: 1 / p.typical.Write}
+	usual := node{diskPass: load.FileShare(p.typical), compute: 1 / p.typical.Compute, handle: 1 / p.typical.Handle, read: 1 / p.typical.Read, write: 1 / p.typical.Write, seeks: p.seeks}
 	if !p.oneMachine {
 		usual.wire = 1 / p.typical.Wire
 	}

@@ -15,6 +15,8 @@ const (
 	tilePass       = 2 << 10  // what a tile costs a core at each end, as if it were bytes through a socket
 	meetingBytes   = 1 << 20  // what a new connection costs a core at each end, in the same terms
 	fileSeconds    = 0.5e-3   // of a disk, for each copy of a task's rows
+	fileSeeks      = 16e-3    // more, if it spins: to the file, and back to what the head was doing
+	commitSyncs    = 4        // that a job then waits for in turn: two for its rows, and two for its manifest
 
 	// familiar is how many others a node has recently worked with, and so has connections to.
 	familiar = 64

@@ -212,7 +212,7 @@ func (n *node) work(ctx context.Context) (err error) {
 	s.clock.Heed(s.reachable)
 	disks := n.disks.Paths()
 	s.readRoom = spool.NewBudget(n.buffers(), disks, s.store.Files.Spill)
-	s.monitor = load.NewMonitor(load.Config{Node: n.ID, Dirs: disks, Cores: n.Cores, Kernels: fft.Kernels(), Machine: n.Env.Machine, DisksBusy: s.store.Files.Busy, DisksKept: s.store.Files.KeptRoom})
+	s.monitor = load.NewMonitor(load.Config{Node: n.ID, Dirs: disks, Cores: n.Cores, Kernels: fft.Kernels(), Machine: n.Env.Machine, DisksBusy: s.store.Files.Busy, DisksKept: s.store.Files.KeptRoom, Heads: s.store.Files.Heads})
 	picture := load.NewPicture(s.monitor, s.peers)
 	picture.Heed(s.members.Health)
 	picture.Through(n.host.Relay)

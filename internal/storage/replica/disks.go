@@ -8,9 +8,11 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/load"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
 
@@ -112,6 +114,27 @@ func (s *Store) KeptRoom() (bytes, reclaimable int64) {
 		}
 	}
 	return bytes, reclaimable
+}
+
+// Heads returns what this node's disks get done together if most of them spin, or else the zero value.
+// Segments on one disk share its head.
+func (s *Store) Heads() (heads load.Heads) {
+	spinning := 0
+	for _, ids := range s.pools {
+		var rate float64
+		var sync time.Duration
+		for _, id := range ids {
+			r, t := s.segments[id].Head()
+			rate, sync = max(rate, r), max(sync, t)
+		}
+		if rate > 0 {
+			spinning, heads.Rate, heads.Sync = spinning+1, heads.Rate+rate, max(heads.Sync, sync.Seconds())
+		}
+	}
+	if heads.Count = spinning; 2*spinning <= len(s.pools) {
+		return load.Heads{}
+	}
+	return heads
 }
 
 // DiskOf returns a name that the segments on one disk of this node have in common.

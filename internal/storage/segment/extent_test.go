@@ -144,6 +144,9 @@ func TestASegmentLearnsWhetherItsDiskSeeks(t *testing.T) {
 			if tasks.Wait(); s.Seeks() != (read > time.Millisecond) {
 				t.Errorf("with reads of %v, it takes the disk to seek: %t", read, s.Seeks())
 			}
+			if rate, sync := s.Head(); s.Seeks() && (rate != 100<<20 || sync != 30*time.Millisecond) || !s.Seeks() && rate > 0 {
+				t.Errorf("with reads of %v, its head moves %.0f bytes a second, and syncs in %v", read, rate, sync)
+			}
 		}
 	})
 }

@@ -1,7 +1,7 @@
 package segment
 
 import (
-	"math/bits"
+	"slices"
 	"sync"
 	"time"
 
@@ -14,37 +14,63 @@ const (
 	slowRead = 4 * time.Millisecond
 	// slowSync is the same for a sync. Under that, a task gains little by not waiting.
 	slowSync = 8 * time.Millisecond
+	// usualRead is what a spinning disk takes for each mebibyte of a piece.
+	usualRead = 6500 * time.Microsecond
+	// fairEvidence is how many times say more than a guess does.
+	fairEvidence = 4
 )
 
-// slowness is a verdict on one kind of operation, by the last sixteen.
-type slowness struct {
-	mu      sync.Mutex
-	latest  uint16 // a bit for each that was slow
-	count   int
-	verdict bool
+// pace has the last times of one kind of operation, and a verdict on them.
+type pace struct {
+	mu    sync.Mutex
+	times []time.Duration
+	slow  bool
 }
 
-// note takes in one operation. Noise lengthens more of them than it shortens, so three in four must be slow, and one in two keeps that verdict.
-func (s *slowness) note(slow bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.latest, s.count = s.latest<<1, min(s.count+1, 16); slow {
-		s.latest |= 1
+// note takes in one time. Noise lengthens more of them than it shortens, so three in four must be over the limit, and one in two keeps that verdict.
+func (p *pace) note(took, limit time.Duration) {
+	const kept = 16
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.times = append(p.times[max(0, len(p.times)+1-kept):], took)
+	over := 0
+	for _, t := range p.times {
+		if t > limit {
+			over++
+		}
 	}
-	n := bits.OnesCount16(s.latest)
-	s.verdict = 4*n >= 3*s.count || s.verdict && 2*n >= s.count
+	p.slow = 4*over >= 3*len(p.times) || p.slow && 2*over >= len(p.times)
 }
 
-// slow returns the verdict, and how many operations it goes by.
-func (s *slowness) slow() (verdict bool, evidence int) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.verdict, s.count
+// verdict also returns how many times it goes by.
+func (p *pace) verdict() (slow bool, evidence int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.slow, len(p.times)
+}
+
+// usual returns the lower quartile of the times, or a guess if they are too few.
+func (p *pace) usual(guess time.Duration) time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(p.times) < fairEvidence {
+		return guess
+	}
+	return slices.Sorted(slices.Values(p.times))[len(p.times)/4]
+}
+
+// Head returns what a spinning disk gets done: its bytes a second in whole pieces, each with its seek, and the time of a sync.
+// Both are 0 unless the disk has shown that it is one.
+func (s *Segment) Head() (bytesPerSecond float64, sync time.Duration) {
+	if sync = s.syncPace.usual(0); sync == 0 || !s.SyncsSlowly() || !s.Seeks() {
+		return 0, 0
+	}
+	return chunkSize / s.readPace.usual(usualRead).Seconds(), sync
 }
 
 // Seeks reports whether the disk is slow to begin a read, as a spinning one is. Until it has been read from a few times, that is guessed from its syncs.
 func (s *Segment) Seeks() bool {
-	if verdict, evidence := s.readPace.slow(); evidence >= 4 {
+	if verdict, evidence := s.readPace.verdict(); evidence >= fairEvidence {
 		return verdict
 	}
 	return s.SyncsSlowly()
@@ -52,7 +78,7 @@ func (s *Segment) Seeks() bool {
 
 // SyncsSlowly reports whether the disk's syncs take long enough to be worth sharing.
 func (s *Segment) SyncsSlowly() bool {
-	verdict, _ := s.syncPace.slow()
+	verdict, _ := s.syncPace.verdict()
 	return verdict
 }
 
@@ -61,7 +87,7 @@ func (s *Segment) timeSync(op func() error) error {
 	began := monotonic.Now()
 	err := op()
 	if err == nil {
-		s.syncPace.note(time.Since(began) > slowSync)
+		s.syncPace.note(time.Since(began), slowSync)
 	}
 	return err
 }
@@ -70,5 +96,5 @@ func (s *Segment) timeSync(op func() error) error {
 // A disk works on one at a time, so the time before the last operation ended was only a wait.
 func (s *Segment) timeRead(began time.Time, bytes int64) {
 	took := min(time.Since(began), s.queue.sinceLastEnd())
-	s.readPace.note(took > slowRead*time.Duration(max(1, bytes/chunkSize)))
+	s.readPace.note(time.Duration(float64(took)/max(1, float64(bytes)/chunkSize)), slowRead)
 }

@@ -149,12 +149,16 @@ func (s *Segment) Exercise(ctx context.Context) {
 	if s.Status().Failure == nil {
 		began := monotonic.Now()
 		_ = s.unlessHung(func() error { // Probe finds failures
-			return s.queue.do(ctx, Interactive, func() error { return rewrite(directories(s.disk)[0], s.probeName()) })
+			return s.queue.do(ctx, Interactive, s.rewriteProbe)
 		})
 		s.queue.mu.Lock()
 		defer s.queue.mu.Unlock()
 		s.queue.ended += max(0, wholeOp-time.Since(began)) // however quick, it has reached the device
 	}
+}
+
+func (s *Segment) rewriteProbe() error {
+	return s.timeSync(func() error { return rewrite(directories(s.disk)[0], s.probeName()) })
 }
 
 func (q *queue) length() int {

@@ -43,7 +43,7 @@ type Segment struct {
 	reads    reads
 	opens    reads // counted apart, since a disk whose reads hang may still open files from memory
 	// readPace and syncPace are for Seeks and SyncsSlowly.
-	readPace, syncPace slowness
+	readPace, syncPace pace
 	extents            *extents
 	// linkChanges is for LinkChanges.
 	linkChanges atomic.Int64
