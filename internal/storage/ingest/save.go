@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
@@ -161,7 +162,7 @@ func (in *Ingester) write(ctx context.Context, v *version.Version, b *saving) (e
 		if b.epoch == v.Groups.Epoch {
 			return nil
 		}
-		if b.pieces, err = files.Secure(ctx, segment.Interactive, owner, b.pieces, true); err == nil {
+		if b.pieces, err = files.Secure(rpc.Hurried(ctx, true), segment.Interactive, owner, b.pieces, true); err == nil {
 			b.draft.rows = append(b.draft.rows, b.pieces...)
 			return nil
 		}
