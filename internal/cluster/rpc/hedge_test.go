@@ -84,3 +84,20 @@ func TestCallsThatAreAllLateCostFewHedgesAndFewConnections(t *testing.T) {
 		}
 	})
 }
+
+func TestADeafNodeThatFinishesAReplyIsSoonFoundLateAgain(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		nodes := acquainted(t)
+		time.AfterFunc(100*time.Millisecond, func() {
+			nodes[1].Deafen()
+			_ = nodes[0].Call(rpc.Hurried(t.Context(), true), 1, "/node/work", 0, nil) // it leaves a ping unanswered
+		})
+		if err := nodes[0].Call(t.Context(), 1, "/node/work", 0, nil); err != nil {
+			t.Fatal(err)
+		}
+		began := time.Now()
+		if err := nodes[0].Call(rpc.Hurried(t.Context(), true), 1, "/node/work", 0, nil); err == nil || time.Since(began) > 300*time.Millisecond {
+			t.Errorf("got %v after %v", err, time.Since(began))
+		}
+	})
+}

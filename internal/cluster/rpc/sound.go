@@ -51,32 +51,44 @@ func (to *peer) sound() {
 	if to.sounding.Swap(true) {
 		return
 	}
+	ping, answered := context.WithCancel(to.from.closing)
 	go func() {
-		p, heard := to.from, to.heard.times.Load()
-		ping, answered := context.WithCancel(p.closing)
-		go func() {
-			defer to.sounding.Store(false)
-			defer answered()
-			if took, ok := to.timePing(ping); ok {
-				p.pings.Note(0, took)
-			}
-		}()
-		least := leastPingLooks * p.look()
-		quietFor := func(d time.Duration) bool { return sleep.For(ping, d) && to.heard.times.Load() == heard }
-		if !quietFor(p.pings.Late(0, least, least)) {
-			return
-		}
-		witness := p.witness(to)
-		if witness == nil {
-			return
-		}
-		if took, ok := witness.timePing(ping); ok && quietFor(witnessFactor*took) {
-			to.mu.Lock()
-			defer to.mu.Unlock()
-			to.lateUntil.Store(heard + 1)
-			to.startWatching()
+		defer to.sounding.Store(false)
+		defer answered()
+		if took, ok := to.timePing(ping); ok {
+			to.from.pings.Note(0, took)
 		}
 	}()
+	go func() {
+		// A peer that can't hear may still finish a reply, and then be found late again.
+		for ping.Err() == nil {
+			if heard := to.heard.times.Load(); to.staysQuiet(ping, heard) {
+				to.markLate(heard)
+			}
+		}
+	}()
+}
+
+// staysQuiet waits for as long as a ping may take, and reports whether the peer has newly shown itself late. It had been heard so many times.
+func (to *peer) staysQuiet(ping context.Context, heard uint64) bool {
+	p := to.from
+	quietFor := func(d time.Duration) bool { return sleep.For(ping, d) && to.heard.times.Load() == heard }
+	if least := leastPingLooks * p.look(); !quietFor(p.pings.Late(0, least, least)) || to.isLate() {
+		return false
+	}
+	witness := p.witness(to)
+	if witness == nil {
+		return false
+	}
+	took, ok := witness.timePing(ping)
+	return ok && quietFor(witnessFactor*took)
+}
+
+func (to *peer) markLate(heard uint64) {
+	to.mu.Lock()
+	defer to.mu.Unlock()
+	to.lateUntil.Store(heard + 1)
+	to.startWatching()
 }
 
 // timePing pings the peer on its line, and reports whether it answered.
