@@ -28,7 +28,11 @@ type conn struct {
 	// admit, if set, fails once the other end's certificate has been withdrawn.
 	admit   func() error
 	looked  sync.Once
-	process int // see housemate
+	process int       // see housemate
+	broken  bool      // a Write has failed
+	named   sync.Once // see caller
+	state   tls.ConnectionState
+	peer    trust.Peer
 }
 
 func newConn(t *tls.Conn, s *socket) *conn { return &conn{Conn: t, tls: t, socket: s} }
@@ -59,19 +63,32 @@ func (c *conn) CloseWrite() error { return c.tls.CloseWrite() }
 // Write must not be the first use of a connection: a corked handshake would
 // wait for ever. Dial shakes hands itself, and a server reads first.
 func (c *conn) Write(p []byte) (n int, err error) {
-	if c.admit != nil {
-		if err := c.admit(); err != nil {
-			return 0, err
-		}
+	defer func() { c.broken = c.broken || err != nil }()
+	if err := c.admitted(); err != nil {
+		return 0, err
 	}
 	if len(p) <= recordSize {
 		return c.Conn.Write(p)
 	}
-	err = c.socket.corked(func() error {
-		n, err = c.Conn.Write(p)
-		return err
+	c.socket.cork()
+	n, err = c.Conn.Write(p)
+	return n, c.socket.uncork(err)
+}
+
+func (c *conn) admitted() error {
+	if c.admit == nil {
+		return nil
+	}
+	return c.admit()
+}
+
+// caller returns the state of a server's connection, and who is at its other end.
+func (c *conn) caller() (*tls.ConnectionState, trust.Peer) {
+	c.named.Do(func() {
+		c.state = c.tls.ConnectionState()
+		c.peer = trust.PeerOf(&c.state)
 	})
-	return n, err
+	return &c.state, c.peer
 }
 
 // ReadFrom lets net/http send a request's body in batches, not 32 KiB steps.
@@ -106,8 +123,8 @@ func DialTCP(ctx context.Context, addr string) (net.Conn, error) {
 	return new(net.Dialer).DialContext(ctx, "tcp", addr)
 }
 
-func (p *Peers) connect(ctx context.Context, addr string, to *peer) (net.Conn, error) {
-	// net/http lets a dial outlive the call that started it.
+func (p *Peers) connect(ctx context.Context, addr string, to *peer) (*conn, error) {
+	// A dial may outlive the call that started it.
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	tcp, err := p.dial(ctx, addr)

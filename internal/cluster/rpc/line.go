@@ -24,11 +24,11 @@ func multiplexed() *http.Protocols {
 // line is the one connection on which all small calls to a peer travel.
 //
 // A driver has several calls open to every worker. With a connection for each,
-// the handshakes took longer than a stage. Bytes in bulk keep to HTTP/1.1, which
-// costs less for each and lets a slow reader hold up nobody else.
+// the handshakes took longer than a stage. Bytes in bulk have connections to
+// themselves, so that a slow reader holds up nobody else.
 type line struct {
-	transport *http.Transport
-	pinging   atomic.Bool
+	open    func(ctx context.Context, addr string) (shared, error)
+	pinging atomic.Bool
 
 	mu      sync.Mutex
 	current *dialled
@@ -40,13 +40,36 @@ type dialled struct {
 	cancel context.CancelFunc // of the dial alone
 	hungUp atomic.Bool        // by this node, which says nothing against the peer
 	ready  chan struct{}      // guards the rest
-	conn   *http.ClientConn
+	conn   shared
 	err    error
 	ended  time.Time
 }
 
+// shared is a connection that carries many calls at once: a trunk, or an http.ClientConn.
+type shared interface {
+	http.RoundTripper
+	Err() error
+	Available() int
+	Close() error
+}
+
+// newLine returns a client's line, which speaks HTTP/2.
 func newLine(dial func(ctx context.Context, network, addr string) (net.Conn, error)) *line {
-	return &line{transport: &http.Transport{DialContext: dial, Protocols: multiplexed(), DisableCompression: true}}
+	transport := &http.Transport{DialContext: dial, Protocols: multiplexed(), DisableCompression: true}
+	return &line{open: func(ctx context.Context, addr string) (shared, error) {
+		return transport.NewClientConn(ctx, "http", addr)
+	}}
+}
+
+// newTrunkLine returns a node's line.
+func newTrunkLine(open opener) *line {
+	return &line{open: func(ctx context.Context, addr string) (shared, error) {
+		c, err := open(ctx, addr, trunkPath)
+		if err != nil {
+			return nil, err
+		}
+		return newTrunk(c), nil
+	}}
 }
 
 // RoundTrip sends a request. If its connection turns out to have broken, it is
@@ -62,7 +85,7 @@ func (l *line) RoundTrip(r *http.Request) (response *http.Response, err error) {
 			return nil, ctx.Err()
 		}
 		if err = d.err; err == nil {
-			if r = r.Clone(ctx); r.GetBody != nil {
+			if r = r.WithContext(ctx); r.GetBody != nil {
 				r.Body, _ = r.GetBody() // bytes in memory
 			}
 			if response, err = d.conn.RoundTrip(r); err == nil || ctx.Err() != nil {
@@ -88,7 +111,7 @@ func (l *line) connection(addr string) *dialled {
 		d := &dialled{addr: addr, cancel: cancel, ready: make(chan struct{})}
 		go func() {
 			defer close(d.ready)
-			d.conn, d.err = l.transport.NewClientConn(ctx, "http", addr)
+			d.conn, d.err = l.open(ctx, addr)
 			d.ended = monotonic.Now()
 		}()
 		l.current = d
@@ -152,7 +175,7 @@ func (d *dialled) close() {
 	}
 	d.cancel()
 	go func() { // the dial may not have ended yet
-		if <-d.ready; d.conn != nil {
+		if <-d.ready; d.err == nil {
 			d.conn.Close()
 		}
 	}()

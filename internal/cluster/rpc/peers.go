@@ -1,5 +1,5 @@
-// Package rpc carries calls and bytes between nodes, over HTTP with
-// mutual TLS.
+// Package rpc carries calls and bytes between nodes, over mutual TLS.
+// Handlers are net/http's. Clients speak HTTP to them, and nodes a lighter form of it (message.go).
 //
 // Calls have no deadline, since a busy node may take long and still be the
 // best one to wait for. Instead each peer is watched while calls to it are
@@ -206,7 +206,7 @@ func (p *Peers) do(ctx context.Context, via http.RoundTripper, node int, method,
 	to := p.peer(node)
 	whole, began := ctx, monotonic.Now()
 	ctx, c, done := to.watched(whole)
-	response, err := to.sendOrLend(to.queueing(ctx, via, c, method), via, c.id, method, path, body)
+	response, err := to.sendOrLend(queueing(ctx, via, c, method), via, c.id, method, path, body)
 	if c.settled.Swap(true) { // it was found to be astray
 		if done(); err == nil {
 			response.Body.Close()

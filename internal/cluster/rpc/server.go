@@ -53,6 +53,34 @@ func (serverLog) Write(line []byte) (int, error) {
 // A handler that sends much should set Content-Length and write large slices.
 func Serve(ctx context.Context, l net.Listener, id *trust.Identity, handler http.Handler) error {
 	calls := newInHand()
+	answer := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		c := r.Context().Value(connKey{}).(*conn)
+		state, peer := c.caller()
+		r.TLS = state
+		refusal := id.Admit(peer)
+		if refusal == nil && peer.IsNode {
+			r, refusal = acceptLoan(c, w, r)
+		}
+		switch {
+		case refusal != nil:
+			httperr.Write(w, refusal)
+		case r.URL.Path == WithdrawnPath && r.URL.RawQuery != "":
+			httperr.Write(w, errs.Invalid.Errorf("%s has no parameters: leave out the query", WithdrawnPath))
+		case r.URL.Path == WithdrawnPath:
+			w.Header().Set("Content-Type", "application/json")
+			_ = json.NewEncoder(w).Encode(id.Withdrawn()) // the caller has gone if this fails
+		case r.URL.Path == astrayPath:
+			calls.serveAstray(w, r)
+		case strings.HasPrefix(r.URL.Path, Prefix) && !peer.IsNode:
+			httperr.Write(w, errs.Denied.Errorf("only nodes may call %s", Prefix))
+		case r.URL.Path != pingPath:
+			defer calls.track(r)()
+			if peer.IsNode {
+				r = withHurry(withDue(r))
+			}
+			handler.ServeHTTP(w, r)
+		}
+	})
 	protocols := multiplexed()
 	protocols.SetHTTP1(true)
 	// Handlers are stopped only once they can't answer. Otherwise a caller could be
@@ -62,37 +90,16 @@ func Serve(ctx context.Context, l net.Listener, id *trust.Identity, handler http
 		Protocols: protocols,
 		HTTP2:     &http.HTTP2Config{MaxConcurrentStreams: maxCalls},
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			c := r.Context().Value(connKey{}).(*conn)
-			r.TLS = new(c.tls.ConnectionState())
-			peer := trust.PeerOf(r.TLS)
-			refusal := id.Admit(peer)
-			if refusal == nil && peer.IsNode {
-				r, refusal = acceptLoan(c, w, r)
-			}
-			switch {
-			case refusal != nil:
-				httperr.Write(w, refusal)
-			case r.URL.Path == WithdrawnPath && r.URL.RawQuery != "":
-				httperr.Write(w, errs.Invalid.Errorf("%s has no parameters: leave out the query", WithdrawnPath))
-			case r.URL.Path == WithdrawnPath:
-				w.Header().Set("Content-Type", "application/json")
-				_ = json.NewEncoder(w).Encode(id.Withdrawn()) // the caller has gone if this fails
-			case r.URL.Path == astrayPath:
-				calls.serveAstray(w, r)
-			case strings.HasPrefix(r.URL.Path, Prefix) && !peer.IsNode:
-				httperr.Write(w, errs.Denied.Errorf("only nodes may call %s", Prefix))
-			case r.URL.Path != pingPath:
-				defer calls.track(r)()
-				if peer.IsNode {
-					r = withHurry(withDue(r))
-				}
-				handler.ServeHTTP(w, r)
+			if _, peer := r.Context().Value(connKey{}).(*conn).caller(); peer.IsNode && (r.URL.Path == pipePath || r.URL.Path == trunkPath) {
+				takeOver(ctx, w, r, answer) // each of whose calls is admitted or refused
+			} else {
+				answer(w, r)
 			}
 		}),
 		BaseContext:       func(net.Listener) context.Context { return handling },
 		ConnContext:       func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, connKey{}, c) },
 		ReadHeaderTimeout: 30 * time.Second,
-		IdleTimeout:       2 * IdleTimeout, // so that the caller closes first, but for a line, which it then dials again
+		IdleTimeout:       2 * IdleTimeout, // so that a client closes first, but for its line, which it then dials again
 		ErrorLog:          log.New(serverLog{}, "", 0),
 	}
 	defer context.AfterFunc(ctx, func() {

@@ -200,15 +200,32 @@ func (s *socket) flush() error {
 	return err
 }
 
-// corked runs write with the socket's writes held back into batches.
-func (s *socket) corked(write func() error) error {
-	s.mu.Lock()
-	s.mu.out = batches.Get().(*[batchRoom]byte)
-	s.mu.Unlock()
-	err := write()
+// cork holds the socket's writes back into batches.
+func (s *socket) cork() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if err == nil {
+	s.mu.out = batches.Get().(*[batchRoom]byte)
+}
+
+// sendNow gives the kernel as much of the batch as it takes without waiting, and reports whether that was all.
+func (s *socket) sendNow() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.raw != nil {
+		_ = s.raw.Write(func(fd uintptr) bool { // uncork meets any failure again
+			n, _ := writeNow(int(fd), s.mu.out[:s.mu.filled])
+			s.mu.filled = copy(s.mu.out[:], s.mu.out[max(0, n):s.mu.filled])
+			return true
+		})
+	}
+	return s.mu.filled == 0
+}
+
+// uncork sends the last batch, unless the writes have failed with err.
+func (s *socket) uncork(err error) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err == nil && s.mu.filled > 0 {
 		err = s.flush()
 	}
 	batches.Put(s.mu.out)

@@ -38,10 +38,9 @@ func (p *Peers) silence() time.Duration { return silentTicks * p.timeouts().Tick
 type peer struct {
 	from      *Peers
 	node      int
-	transport *http.Transport // for Do
-	line      *line           // for Call
-	spare     *line           // see spare.go
-	turns     turns           // to add a connection to transport
+	transport pool  // for Do
+	line      *line // for Call
+	spare     *line // see spare.go
 	heard     hearing
 	lateUntil atomic.Uint64 // it has been heard so many times: see sound.go
 	sounding  atomic.Bool
@@ -91,23 +90,43 @@ type call struct {
 }
 
 func newPeer(from *Peers, node int) *peer {
-	to := &peer{from: from, node: node, turns: newTurns()}
+	to := &peer{from: from, node: node}
 	to.mu.calls = map[*call]struct{}{}
-	connect := func(ctx context.Context, _, addr string) (net.Conn, error) {
-		conn, err := from.connect(ctx, addr, to)
+	connect := func(ctx context.Context, addr string) (*conn, error) {
+		c, err := from.connect(ctx, addr, to)
 		if errors.Is(err, syscall.ECONNREFUSED) && from.refused != nil {
 			go from.refused(node)
 		}
-		return conn, err
+		return c, err
 	}
-	to.line, to.spare = newLine(connect), newLine(connect)
-	to.transport = &http.Transport{
-		DialTLSContext:      to.inTurn(connect),
-		MaxIdleConnsPerHost: 64,
-		IdleConnTimeout:     IdleTimeout,
-		DisableCompression:  true,
+	if from.self < 0 {
+		dial := func(ctx context.Context, _, addr string) (net.Conn, error) {
+			c, err := connect(ctx, addr)
+			if err != nil {
+				return nil, err
+			}
+			return c, nil
+		}
+		to.line, to.spare = newLine(dial), newLine(dial)
+		to.transport = &http.Transport{DialTLSContext: dial, MaxIdleConnsPerHost: mostIdle, IdleConnTimeout: IdleTimeout, DisableCompression: true}
+		return to
 	}
+	open := func(ctx context.Context, addr, path string) (*conn, error) {
+		c, err := connect(ctx, addr)
+		if err == nil {
+			_, _ = c.Write(opening(path)) // the first call meets any failure again
+		}
+		return c, err
+	}
+	to.line, to.spare = newTrunkLine(open), newTrunkLine(open)
+	to.transport = newPipes(open, func() time.Duration { return from.timeouts().Tick })
 	return to
+}
+
+// pool has a connection for each call that is open.
+type pool interface {
+	http.RoundTripper
+	CloseIdleConnections()
 }
 
 // hangUp closes the connections that later calls would use.

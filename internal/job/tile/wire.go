@@ -1,7 +1,6 @@
 package tile
 
 import (
-	"bufio"
 	"context"
 	"encoding/binary"
 	"encoding/json"
@@ -11,7 +10,6 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
-	"sync"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs/httperr"
@@ -65,9 +63,6 @@ func decodeParts(text []byte) (parts []flow.Part, _ error) {
 
 func framed(size int) int { return word + (size+word-1)&^(word-1) }
 
-// writers join small tiles into writes that the exchange sends in one batch.
-var writers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 240<<10) }}
-
 // Routes serves the store's tiles to other nodes.
 func (s *Store) Routes(mux *http.ServeMux) { mux.HandleFunc("POST "+path, s.serve) }
 
@@ -119,15 +114,12 @@ func (s *Store) serve(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	w.Header().Set("Content-Length", strconv.Itoa(total))
-	out := writers.Get().(*bufio.Writer)
-	defer writers.Put(out)
-	out.Reset(priority.Sender(r.Context(), w))
+	out := priority.Sender(r.Context(), w)
 	for _, section := range sections {
 		if section.write(out) != nil {
 			break // the sections before this one are whole
 		}
 	}
-	_ = out.Flush() // the caller has gone if this fails
 }
 
 func (section section) spilled() bool {
