@@ -3,6 +3,7 @@ package health
 import (
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 )
 
@@ -32,14 +33,23 @@ type finding struct {
 	evidence    string
 }
 
+// peerTimes lists the times of a part's peers. That is most of the work of judging, and few findings need it.
+type peerTimes = func() []time.Duration
+
+func listed(peers []time.Duration) peerTimes { return func() []time.Duration { return peers } }
+
 // compare weighs the time that a part takes over something against the times of its peers.
-func compare(what string, took time.Duration, peers []time.Duration, least time.Duration) finding {
+func compare(what string, took time.Duration, peers peerTimes, least time.Duration) finding {
 	return compareBy(slowFactor, what, took, peers, least)
 }
 
-func compareBy(factor int, what string, took time.Duration, peers []time.Duration, least time.Duration) finding {
+func compareBy(factor int, what string, took time.Duration, list peerTimes, least time.Duration) finding {
+	if took <= least/2 {
+		return finding{quick: true}
+	}
+	peers := list()
 	if len(peers) < 2 {
-		return finding{quick: took <= least/2}
+		return finding{}
 	}
 	typical := max(median(peers), time.Microsecond)
 	limit := max(least, time.Duration(factor)*typical)
@@ -51,7 +61,9 @@ func compareBy(factor int, what string, took time.Duration, peers []time.Duratio
 
 // median returns the upper one, so that a cluster of which half is slow marks nobody.
 func median(times []time.Duration) time.Duration {
-	return slices.Sorted(slices.Values(times))[len(times)/2]
+	sorted := slices.Clone(times)
+	slices.Sort(sorted)
+	return sorted[len(sorted)/2]
 }
 
 // Neighbourhood is the latest reports of a few nodes that are near each other in the ring of witnesses.
@@ -67,20 +79,22 @@ func (h Neighbourhood) sightings(node int) (all []Sighting) {
 }
 
 // others returns what measure gives for each node but one, where it gives anything.
-func (h Neighbourhood) others(node int, measure func(node int) (time.Duration, bool)) (times []time.Duration) {
-	counted := map[int]bool{node: true}
-	for _, r := range h {
-		for other := range r.Seen {
-			if counted[other] {
-				continue
-			}
-			counted[other] = true
-			if took, ok := measure(other); ok {
-				times = append(times, took)
+func (h Neighbourhood) others(node int, measure func(node int) (time.Duration, bool)) peerTimes {
+	return sync.OnceValue(func() (all []time.Duration) {
+		counted := map[int]bool{node: true}
+		for _, r := range h {
+			for other := range r.Seen {
+				if counted[other] {
+					continue
+				}
+				counted[other] = true
+				if took, ok := measure(other); ok {
+					all = append(all, took)
+				}
 			}
 		}
-	}
-	return times
+		return all
+	})
 }
 
 // silent reports whether a node has several witnesses, and none can call it.
@@ -149,7 +163,7 @@ func (h Neighbourhood) probes(node, direction int) (times []time.Duration) {
 }
 
 // peersProbes returns the best probe of each other node. A probe crosses two links, so a quick one clears both.
-func (h Neighbourhood) peersProbes(node, direction int) []time.Duration {
+func (h Neighbourhood) peersProbes(node, direction int) peerTimes {
 	return h.others(node, func(other int) (time.Duration, bool) {
 		if times := h.probes(other, direction); len(times) > 0 {
 			return slices.Min(times), true
@@ -170,9 +184,12 @@ func (h Neighbourhood) busy(node int) bool {
 
 // link finds a node none of whose probes is quick, in some direction.
 func (h Neighbourhood) link(node int) finding {
-	queued, _ := h.ping(node)
-	if h.busy(node) {
-		queued *= busyRoundTrips
+	queued := func() time.Duration {
+		took, _ := h.ping(node)
+		if h.busy(node) {
+			took *= busyRoundTrips
+		}
+		return took
 	}
 	quick := true
 	for direction, verb := range [...]string{In: "receiving", Out: "sending"} {
@@ -182,7 +199,7 @@ func (h Neighbourhood) link(node int) finding {
 		}
 		best := slices.Min(times)
 		f := compare(fmt.Sprint(verb, " ", ProbeBytes>>10, " KiB"), best, peers, leastProbe)
-		if len(times) >= Witnesses && compare("", best-queued, peers, leastProbe).slow && !h.carriesMuch(node, direction) {
+		if f.slow && len(times) >= Witnesses && compare("", best-queued(), peers, leastProbe).slow && !h.carriesMuch(node, direction) {
 			return f
 		}
 		quick = quick && f.quick
@@ -198,8 +215,8 @@ func (h Neighbourhood) lag(node int) (sync, wake finding) {
 		syncs, wakes = append(syncs, peer.Sync), append(wakes, peer.Wake)
 	}
 	unknown := func(took time.Duration) bool { return took == 0 }
-	return compare("each sync of its log", own.Sync, slices.DeleteFunc(syncs, unknown), leastSync),
-		compare("waking", own.Wake, slices.DeleteFunc(wakes, unknown), leastWake)
+	return compare("each sync of its log", own.Sync, listed(slices.DeleteFunc(syncs, unknown)), leastSync),
+		compare("waking", own.Wake, listed(slices.DeleteFunc(wakes, unknown)), leastWake)
 }
 
 // disk finds a disk that was slow in each of its last rounds, beside the disks of the other nodes.
@@ -208,22 +225,25 @@ func (h Neighbourhood) disk(node, segment int) finding {
 	if len(rounds) < KeptDiskRounds {
 		return finding{}
 	}
-	var peers []time.Duration
-	for other, r := range h {
-		for peer, rounds := range r.Disks {
-			switch {
-			case other == node || len(rounds) == 0:
-			case h[node].Probes[segment].Latest && r.Probes[peer].Took > 0: // a probe is compared only with probes
-				peers = append(peers, r.Probes[peer].Took)
-			default:
-				peers = append(peers, slices.Min(rounds))
+	peers := func() (all []time.Duration) {
+		for other, r := range h {
+			for peer, rounds := range r.Disks {
+				switch {
+				case other == node || len(rounds) == 0:
+				case h[node].Probes[segment].Latest && r.Probes[peer].Took > 0: // a probe is compared only with probes
+					all = append(all, r.Probes[peer].Took)
+				default:
+					all = append(all, slices.Min(rounds))
+				}
 			}
 		}
+		return all
 	}
 	f := compare("each read, write or sync", slices.Min(rounds), peers, leastDiskOp)
-	// A node times its own disks, so whatever delays its answers is in those times too.
-	queued, _ := h.ping(node)
-	f.slow = compare("", slices.Min(rounds)-queued, peers, leastDiskOp).slow
+	if f.slow { // a node times its own disks, so whatever delays its answers is in those times too
+		queued, _ := h.ping(node)
+		f.slow = compare("", slices.Min(rounds)-queued, peers, leastDiskOp).slow
+	}
 	return f
 }
 
@@ -234,8 +254,8 @@ func (h Neighbourhood) throughput(node int, distant [DistantNodes]time.Duration)
 	if !heard {
 		return finding{}
 	}
-	peers := slices.DeleteFunc(distant[:], func(took time.Duration) bool { return took == 0 })
-	if len(peers) <= DistantNodes/2 {
+	peers := listed(slices.DeleteFunc(distant[:], func(took time.Duration) bool { return took == 0 }))
+	if len(peers()) <= DistantNodes/2 {
 		peers = h.others(node, func(other int) (time.Duration, bool) { return h[other].DiskPerMiB, h[other].DiskPerMiB > 0 })
 	}
 	return compareBy(throughputFactor, "each MiB", own.DiskPerMiB, peers, leastPerMiB)

@@ -104,6 +104,21 @@ func (m *Monitor) SetUsage(usage func() Usage) {
 	m.usage = usage
 }
 
+// Cores returns how many tasks the node computes at once.
+func (m *Monitor) Cores() int {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.report.Cores
+}
+
+// Usage returns that part of a report, for which the kernel need not be read.
+func (m *Monitor) Usage() Usage {
+	m.mu.Lock()
+	usage := m.usage
+	m.mu.Unlock()
+	return usage()
+}
+
 // Run keeps the monitor's readings recent until ctx ends.
 func (m *Monitor) Run(ctx context.Context) error {
 	ticker := time.NewTicker(tick)
@@ -230,10 +245,7 @@ func (m *Monitor) refresh() {
 	}
 	m.last = now
 
-	m.mu.Lock()
-	usage := m.usage
-	m.mu.Unlock()
-	working := usage().Enlisted > 0.75*now.at.Sub(from.at).Seconds()
+	working := m.Usage().Enlisted > 0.75*now.at.Sub(from.at).Seconds()
 
 	m.mu.Lock()
 	defer m.mu.Unlock()

@@ -156,7 +156,7 @@ func (s *Service) Spared() []int {
 	if node, ok := s.Members.Leader(admission); ok && !slices.Contains(dutiful, node) {
 		dutiful = append(slices.Clip(dutiful), node)
 	}
-	return plan.Spared(dutiful, len(s.up()), s.Monitor.Report().Cores)
+	return plan.Spared(dutiful, len(s.up()), s.Monitor.Cores())
 }
 
 func (s *Service) reachable(node int) bool {

@@ -34,7 +34,7 @@ func (s *services) keepPagesWarm(ctx context.Context) error {
 	dedicated := s.Sharing() == 1
 	free := func() bool { // a job that has begun faults in what it needs, which may be less
 		priority.Yield(ctx)
-		return ctx.Err() == nil && s.monitor.Report().Enlisted == 0
+		return ctx.Err() == nil && s.monitor.Usage().Enlisted == 0
 	}
 	for before := int64(0); sleep.For(ctx, warmEvery); {
 		var stored int64
