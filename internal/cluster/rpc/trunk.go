@@ -8,6 +8,8 @@ import (
 	"net/http"
 	"sync"
 	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 )
 
 // trunk is the connection of a line between nodes. Its messages are whole, and each names its call.
@@ -19,7 +21,7 @@ type trunk struct {
 		sync.Mutex
 		last   int64
 		calls  map[int64]chan message
-		used   bool // since expiry last looked
+		used   time.Time
 		expiry *time.Timer
 		err    error // once it has broken
 	}
@@ -86,7 +88,7 @@ func (t *trunk) RoundTrip(r *http.Request) (*http.Response, error) {
 		return nil, err
 	}
 	t.mu.last++
-	h.call, t.mu.calls[t.mu.last], t.mu.used = t.mu.last, answer, true
+	h.call, t.mu.calls[t.mu.last], t.mu.used = t.mu.last, answer, monotonic.Now()
 	t.mu.Unlock()
 
 	text := bytes.NewBuffer(h.encode(int(h.size)))
@@ -133,12 +135,15 @@ func (t *trunk) hangUp(call int64) {
 // expire closes a trunk that has had no call for a while.
 func (t *trunk) expire() {
 	t.mu.Lock()
-	inUse := t.mu.err == nil && (t.mu.used || len(t.mu.calls) > 0)
-	if t.mu.used = len(t.mu.calls) > 0; inUse {
-		t.mu.expiry.Reset(IdleTimeout)
+	left := IdleTimeout - time.Since(t.mu.used)
+	if len(t.mu.calls) > 0 {
+		left = IdleTimeout
+	}
+	if left > 0 && t.mu.err == nil {
+		t.mu.expiry.Reset(left)
 	}
 	t.mu.Unlock()
-	if !inUse {
+	if left <= 0 {
 		t.Close()
 	}
 }
