@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"sync"
@@ -125,8 +126,11 @@ func readHead(r io.Reader) (h head, _ error) {
 
 // response returns a reply as net/http would.
 func (h *head) response(to *http.Request, body io.ReadCloser) *http.Response {
-	status := int(h.status)
-	return &http.Response{StatusCode: status, Status: http.StatusText(status), Header: h.header, ContentLength: h.size, Body: body, Request: to}
+	status, text := int(h.status), "200 OK"
+	if status != http.StatusOK {
+		text = fmt.Sprint(status, " ", http.StatusText(status))
+	}
+	return &http.Response{StatusCode: status, Status: text, Header: h.header, ContentLength: h.size, Body: body, Request: to}
 }
 
 var records = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, recordSize) }}
