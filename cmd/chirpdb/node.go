@@ -88,6 +88,7 @@ func nodeCommand() *cobra.Command {
 			priority.ShareSeats(filepath.Join(c.Dir, ".."))
 		}
 		memory.SetBudget(c.Memory)
+		memory.PaceCollector()
 		signal.Ignore(syscall.SIGPIPE) // or the node would end with whatever reads its log
 		global.log = logsink.New(os.Stderr, func(lines int) { slog.Warn("the log stalled, and some lines were dropped", "lines", lines) })
 		slog.SetDefault(slog.New(slog.NewJSONHandler(global.log, &slog.HandlerOptions{Level: level})).With("node", c.ID))
