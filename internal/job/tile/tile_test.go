@@ -270,3 +270,13 @@ func FuzzParts(f *testing.F) {
 		tiles.Release()
 	})
 }
+
+func TestAQueryThatIsCutShortIsRefusedOrAsksForLess(t *testing.T) {
+	query := appendField(appendField(appendField(nil, []byte("run")), []byte{1, 2, 3}), nil)
+	for n, wants := range []int{-1, -1, -1, -1, 0, -1, -1, -1, 1, 2} {
+		run, got, err := readQuery(bytes.NewReader(query[:n]))
+		if (err != nil) != (wants < 0) || err == nil && (run != "run" || len(got) != wants) {
+			t.Errorf("%d bytes gave %q, %v, %v", n, run, got, err)
+		}
+	}
+}

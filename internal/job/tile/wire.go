@@ -3,7 +3,6 @@ package tile
 import (
 	"context"
 	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"io"
 	"math"
@@ -29,15 +28,30 @@ const (
 	absent = math.MaxUint64
 )
 
-// query asks for several tasks' wants. Each is a list of parts, as partFields varints apiece.
-type query struct {
-	Run   string   `json:"run"`
-	Wants [][]byte `json:"wants"`
-}
-
+// A query is the name of a run and then each of several tasks' wants, all after their lengths. A want is a list of parts, as partFields varints apiece.
 const partFields = 5
 
+func appendField(query, field []byte) []byte {
+	return append(binary.AppendUvarint(query, uint64(len(field))), field...)
+}
+
+func readQuery(body io.Reader) (run string, wants [][]byte, _ error) {
+	query, err := io.ReadAll(body)
+	if err != nil {
+		return "", nil, err
+	}
+	for len(query) > 0 || wants == nil {
+		n, size := binary.Uvarint(query)
+		if size <= 0 || n > uint64(len(query)-size) {
+			return "", nil, errs.Invalid.Errorf("a request for tiles is cut short")
+		}
+		wants, query = append(wants, query[size:][:n]), query[size:][n:]
+	}
+	return string(wants[0]), wants[1:], nil
+}
+
 func encodeParts(parts []flow.Part) (text []byte) {
+	text = make([]byte, 0, len(parts)*2*partFields)
 	for _, p := range parts {
 		for _, n := range [partFields]int{p.Stage, p.Index, p.Tile, p.Offset, p.Bytes} {
 			text = binary.AppendVarint(text, int64(n))
@@ -47,6 +61,7 @@ func encodeParts(parts []flow.Part) (text []byte) {
 }
 
 func decodeParts(text []byte) (parts []flow.Part, _ error) {
+	parts = make([]flow.Part, 0, len(text)/(partFields+2))
 	for len(text) > 0 {
 		var p flow.Part
 		for _, field := range [partFields]*int{&p.Stage, &p.Index, &p.Tile, &p.Offset, &p.Bytes} {
@@ -73,22 +88,22 @@ type section struct {
 }
 
 func (s *Store) serve(w http.ResponseWriter, r *http.Request) {
-	var q query
-	if err := json.NewDecoder(r.Body).Decode(&q); err != nil {
+	run, wants, err := readQuery(r.Body)
+	if err != nil {
 		httperr.Write(w, err)
 		return
 	}
-	sections, total := make([]section, len(q.Wants)), word*len(q.Wants)
+	sections, total := make([]section, len(wants)), word*len(wants)
 	defer func() {
 		for _, section := range sections {
 			s.unpin(section.pins)
 		}
 	}()
-	for i, text := range q.Wants {
+	for i, text := range wants {
 		section := &sections[i]
 		parts, err := decodeParts(text)
 		if err == nil {
-			section.pins, err = s.pin(q.Run, parts)
+			section.pins, err = s.pin(run, parts)
 		}
 		if errors.Is(err, errs.NotFound) {
 			section.size = absent
@@ -154,13 +169,9 @@ func (l *listing) Write(p []byte) (int, error) {
 
 // request sends a batch, and answers its wants in order as their bytes arrive.
 func (f *Fetcher) request(ctx context.Context, b *batch, answer func(*Tiles, error)) error {
-	q := query{Run: f.run}
+	body := appendField(nil, []byte(f.run))
 	for _, w := range b.wants {
-		q.Wants = append(q.Wants, encodeParts(w.parts))
-	}
-	body, err := json.Marshal(q)
-	if err != nil {
-		return err
+		body = appendField(body, encodeParts(w.parts))
 	}
 	received, end := int64(0), f.store.monitor.Begin(load.Fetch)
 	defer func() { end(received) }()
@@ -200,6 +211,7 @@ func readSection(reply io.Reader, most int64, parts int) (*Tiles, error) {
 		return nil, err
 	}
 	tiles, rest := &Tiles{Wire: int64(word + size), release: []func(){buffer.Release}}, buffer.Bytes
+	tiles.Data = make([][]byte, 0, parts)
 	for range parts {
 		if len(rest) < word || binary.LittleEndian.Uint64(rest) > uint64(len(rest)-word) {
 			buffer.Release()
