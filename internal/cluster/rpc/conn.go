@@ -137,7 +137,9 @@ func (p *Peers) connect(ctx context.Context, addr string, to *peer) (*conn, erro
 	}
 	to.shaking.Store(s)
 	defer to.shaking.CompareAndSwap(s, nil)
-	c := newConn(tls.Client(s, p.id.Client(trust.NodeName(to.node))), s)
+	config := p.id.Client(trust.NodeName(to.node))
+	config.ClientSessionCache = to.session
+	c := newConn(tls.Client(s, config), s)
 	c.dialled = true
 	if err := c.tls.HandshakeContext(ctx); err != nil {
 		tcp.Close()

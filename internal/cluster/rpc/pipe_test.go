@@ -3,6 +3,7 @@ package rpc_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
@@ -14,6 +15,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/memnet"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc/rpctest"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/trust"
 )
 
 func atOnce(int32) time.Duration { return 0 }
@@ -116,6 +118,22 @@ func TestPipesFromBeforeARestartCostNoCall(t *testing.T) {
 		nodes[1].Start()
 		if got, err := fetch(t.Context(), nodes[0].Peers, "", []byte("again")); got != "again" || err != nil || nodes[0].Suspect(1) {
 			t.Errorf("got %q, %v", got, err)
+		}
+	})
+}
+
+func TestLaterConnectionsResumeASessionAndStillNameTheirCaller(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		d := newDialler(t, atOnce, func(w http.ResponseWriter, r *http.Request) {
+			if r.Method == http.MethodPost {
+				_, _ = fmt.Fprint(w, r.TLS.DidResume, " ", trust.PeerOf(r.TLS).Name == trust.NodeName(0))
+			}
+		})
+		if err := d.Greet(t.Context(), 1); err != nil { // the line first
+			t.Fatal(err)
+		}
+		if got, err := fetch(t.Context(), d.Peers, ""); got != "true true" {
+			t.Errorf("resumed, and named: %s; %v", got, err)
 		}
 	})
 }

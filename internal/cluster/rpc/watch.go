@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -41,6 +42,8 @@ type peer struct {
 	transport pool  // for Do
 	line      *line // for Call
 	spare     *line // see spare.go
+	// session spares later handshakes their signatures. Each still exchanges new keys, and checks for a withdrawal.
+	session   tls.ClientSessionCache
 	heard     hearing
 	lateUntil atomic.Uint64 // it has been heard so many times: see sound.go
 	sounding  atomic.Bool
@@ -90,7 +93,7 @@ type call struct {
 }
 
 func newPeer(from *Peers, node int) *peer {
-	to := &peer{from: from, node: node}
+	to := &peer{from: from, node: node, session: tls.NewLRUClientSessionCache(1)}
 	to.mu.calls = map[*call]struct{}{}
 	connect := func(ctx context.Context, addr string) (*conn, error) {
 		c, err := from.connect(ctx, addr, to)
