@@ -12,11 +12,11 @@ import (
 
 // answerer is a server's end of a pipe or a trunk.
 type answerer struct {
-	conn       *conn
-	in         io.Reader
-	from, host string // the addresses of its ends
-	handler    http.Handler
-	serving    context.Context // as Serve was given it
+	conn    *conn
+	in      io.Reader
+	from    string
+	handler http.Handler
+	serving context.Context // as Serve was given it
 	// open ends with the connection, and so do the handlers.
 	open   context.Context
 	hungUp context.CancelFunc
@@ -28,7 +28,7 @@ func takeOver(serving context.Context, w http.ResponseWriter, r *http.Request, h
 	if err != nil {
 		return
 	}
-	a := &answerer{conn: taken.(*conn), from: r.RemoteAddr, host: taken.LocalAddr().String(), handler: handler, serving: serving}
+	a := &answerer{conn: taken.(*conn), from: r.RemoteAddr, handler: handler, serving: serving}
 	early, _ := buffered.Peek(buffered.Reader.Buffered()) // it has that many
 	a.in = io.MultiReader(bytes.NewReader(bytes.Clone(early)), a.conn)
 	a.open, a.hungUp = context.WithCancel(context.WithoutCancel(r.Context()))
@@ -58,7 +58,7 @@ func (a *answerer) handle(ctx context.Context, h head, body io.Reader, w http.Re
 	}()
 	r := http.Request{
 		Method: h.method, URL: target, RequestURI: h.target, Proto: "HTTP/1.1", ProtoMajor: 1, ProtoMinor: 1,
-		Header: h.header, ContentLength: h.size, Body: io.NopCloser(body), RemoteAddr: a.from, Host: a.host,
+		Header: h.header, ContentLength: h.size, Body: io.NopCloser(body), RemoteAddr: a.from, Host: h.host,
 	}
 	a.handler.ServeHTTP(w, r.WithContext(ctx))
 	return a.serving.Err() == nil

@@ -40,18 +40,18 @@ const (
 
 // head starts a request or a reply.
 type head struct {
-	kind           kind
-	call           int64 // which, on a trunk
-	size           int64 // of the body
-	status         int64
-	method, target string
-	header         http.Header
+	kind                 kind
+	call                 int64 // which, on a trunk
+	size                 int64 // of the body
+	status               int64
+	method, host, target string
+	header               http.Header
 }
 
 func (h *head) numbers() [4]*int64 { return [4]*int64{(*int64)(&h.kind), &h.call, &h.size, &h.status} }
 
 func requestHead(r *http.Request) head {
-	return head{size: r.ContentLength, method: r.Method, target: r.URL.RequestURI(), header: r.Header}
+	return head{size: r.ContentLength, method: r.Method, host: r.URL.Host, target: r.URL.RequestURI(), header: r.Header}
 }
 
 // encode returns its size, its numbers as varints, and its strings, each after its length. It leaves room for more bytes.
@@ -62,6 +62,7 @@ func (h *head) encode(room int) []byte {
 	}
 	add := func(s string) { text = append(binary.AppendVarint(text, int64(len(s))), s...) }
 	add(h.method)
+	add(h.host)
 	add(h.target)
 	for name, values := range h.header {
 		for _, value := range values {
@@ -113,7 +114,7 @@ func readHead(r io.Reader) (h head, _ error) {
 	for _, n := range h.numbers() {
 		*n = number()
 	}
-	h.method, h.target, h.header = word(), word(), http.Header{}
+	h.method, h.host, h.target, h.header = word(), word(), word(), http.Header{}
 	for len(rest) > 0 {
 		name := word()
 		h.header[name] = append(h.header[name], word())

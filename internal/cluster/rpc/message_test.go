@@ -11,7 +11,7 @@ import (
 )
 
 func TestAHeadIsReadAsItWasWrittenAndASpoiltOneDoesNoHarm(t *testing.T) {
-	want := head{kind: held, call: 1 << 40, size: unsized, status: 404, method: "PUT", target: "/a?b=c", header: http.Header{"A": {"", "b"}, "C": {"d"}}}
+	want := head{kind: held, call: 1 << 40, size: unsized, status: 404, method: "PUT", host: "a:1", target: "/a?b=c", header: http.Header{"A": {"", "b"}, "C": {"d"}}}
 	text := want.encode(0)
 	if got, err := readHead(bytes.NewReader(text)); err != nil || !reflect.DeepEqual(got, want) {
 		t.Fatalf("got %+v, %v", got, err)
