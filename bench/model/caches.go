@@ -3,17 +3,44 @@ package main
 import (
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
+	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 )
 
-// home returns the node through whose cache the task reads a piece, if it does. A node that has a real copy caches none.
-func (t *task) home(piece int) (node int, cached bool) {
-	holders, homes := t.input.pieces[piece].Nodes, t.sources[piece]
-	if node = homes[0]; t.node == homes[1] {
-		node = homes[1]
+// caching tells the planner of the input's cache, as the service does.
+func (j *job) caching() plan.Caching {
+	in := j.input
+	c := plan.Caching{Ring: in.homesOn, Filling: max(0, in.filled-j.now), Seed: xxh3.HashString(in.name), Reuses: max(1, in.uses), Homes: in.homes}
+	if j.Caches || j.Placement == plan.Cache {
+		c.Widest, c.Least = plan.WidestRing(len(in.boxes[0])), 1
 	}
-	return node, !slices.Contains(holders[:], t.node) && !slices.Contains(holders[:], node) && !t.machines[node].down
+	return c
+}
+
+// openCache records any cache that the planner has opened. It fills only as it is read.
+func (j *job) openCache() {
+	if ring, seconds := j.planner.Opened(); ring != nil {
+		j.input.homesOn, j.input.filled = ring, j.now+seconds
+	}
+}
+
+// home returns the node through whose cache the task reads a piece, or -1. A node that has a real copy caches none.
+func (t *task) home(read pieceRead) int {
+	piece := t.input.pieces[read.piece]
+	if len(t.choice.Homes) == 0 && !t.choice.Keeps || slices.Contains(piece.Nodes[:], t.node) {
+		return -1
+	}
+	if t.input.cached[cachedPiece{read.piece, t.node}] != nil || t.choice.Keeps && replica.WorthKeeping(int64(read.bytes), piece.Bytes) {
+		return t.node
+	}
+	if node := t.holder(t.sources[read.piece], t.node, t.order.Avoid); !slices.Contains(piece.Nodes[:], node) && !t.machines[node].down {
+		return node
+	}
+	return -1
 }
 
 // digestOf names what a task of a stage with Digests leaves on its node for later jobs.
@@ -49,25 +76,29 @@ func (t *task) fillCaches(reads []pieceRead, then func([]pieceRead)) {
 			then(reads)
 		}
 	}
-	for _, read := range reads {
-		if home, cached := t.home(read.piece); cached {
+	for i, read := range reads {
+		if reads[i].home = t.home(read); reads[i].home >= 0 {
 			waits++
-			t.fill(read.piece, home, filled)
+			t.fill(read.piece, reads[i].home, filled)
 		}
 	}
 	filled()
 }
 
-// fill calls then once a home has the whole of a piece. The second home fetches it from the first.
+// fill calls then once a node has cached the whole of a piece. The second home fetches it from the first, and other nodes from either.
 func (t *task) fill(piece, home int, then func()) {
 	f, begun := t.input.cached[cachedPiece{piece, home}]
 	if !begun {
 		f = new(fill)
 		t.input.cached[cachedPiece{piece, home}] = f
-		if first := t.sources[piece][0]; first != home && !slices.Contains(t.input.pieces[piece].Nodes[:], first) {
+		first := t.sources[piece][0]
+		if !slices.Contains(t.sources[piece][:], home) {
+			first = t.holder(t.sources[piece], home, t.order.Avoid)
+		}
+		if first != home && !t.machines[first].down && !slices.Contains(t.input.pieces[piece].Nodes[:], first) {
 			t.fill(piece, first, func() { t.fetchPiece(f, piece, first, home) })
 		} else {
-			t.fetchPiece(f, piece, t.holder(piece, home, t.order.Avoid), home)
+			t.fetchPiece(f, piece, t.holder(t.input.pieces[piece].Nodes, home, t.order.Avoid), home)
 		}
 	}
 	if f.done {

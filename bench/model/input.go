@@ -34,6 +34,8 @@ type input struct {
 // traces is what earlier jobs on a signal have left.
 type traces struct {
 	uses    int
+	homesOn []int   // the ring of its cache
+	filled  float64 // when that is expected to be full
 	cached  map[cachedPiece]*fill
 	digests map[int]map[digest]bool // by node
 }
@@ -130,6 +132,7 @@ func (in *input) samples() float64 {
 type pieceRead struct {
 	piece int
 	bytes float64
+	home  int // through whose cache, or -1; set by fillCaches
 }
 
 func (in *input) piecesOf(reads ...flow.Read) (all []pieceRead) {
@@ -137,21 +140,24 @@ func (in *input) piecesOf(reads ...flow.Read) (all []pieceRead) {
 		boxes, first := in.boxes[r.Input], r.Input*len(in.boxes[0])
 		for k := int(r.Box.From / boxes[0].To); k < len(boxes) && boxes[k].From < r.Box.To; k++ {
 			if samples := r.Box.Clip(boxes[k].From, boxes[k].To).Len() * int64(r.Box.Streams); samples > 0 {
-				all = append(all, pieceRead{first + k, float64(in.metas[r.Input].Coding.Bytes(samples))})
+				all = append(all, pieceRead{piece: first + k, bytes: float64(in.metas[r.Input].Coding.Bytes(samples))})
 			}
 		}
 	}
 	return all
 }
 
-// homes returns where each piece would be cached, among some nodes.
-func (in *input) homes(nodes []int) (all [][2]int) {
-	among := replica.InRuns(nodes, int64(len(in.boxes[0])))
-	if in.sealedOn != nil {
-		among = replica.AlongRuns(nodes, in.sealedOn)
+// homes returns where each piece is cached round a ring.
+func (in *input) homes(ring []int) (all [][2]int) {
+	var pieces []replica.Piece
+	for k, box := range slices.Concat(in.boxes...) {
+		if pieces = append(pieces, replica.Piece{Box: box}); k < len(in.sealedOn) {
+			pieces[k].Stripe, pieces[k].Copies = new(replica.Stripe), []replica.Copy{{Site: replica.Site{Node: in.sealedOn[k]}}}
+		}
 	}
-	for _, box := range slices.Concat(in.boxes...) {
-		first, second := among.Of(&replica.Piece{Box: box})
+	homes := replica.Deal(ring, in.metas[0].Samples, pieces[:len(in.boxes[0])])
+	for k := range pieces {
+		first, second := homes.Of(&pieces[k])
 		all = append(all, [2]int{first, second})
 	}
 	return all

@@ -54,7 +54,7 @@ func (j *job) price() (err error) {
 	request := plan.Request{
 		Nodes: j.reports(), Pieces: in.pieces, Tables: j.recipe.TableBytes(), Seed: 1, Racks: j.racks, Spared: j.Spared(),
 		Method: j.Method, Placement: j.Placement, Width: j.Width, SecondCopy: j.SecondCopy,
-		Uses: in.uses, Hot: in.uses > 0, Homes: in.homes, Fixed: true,
+		Uses: in.uses, Caching: j.caching(), Fixed: true,
 		Stages: func(name string, shape flow.Shape) ([]flow.Stage, error) {
 			p, err := j.cut(name, shape)
 			if err != nil {
@@ -70,9 +70,6 @@ func (j *job) price() (err error) {
 			return schedule.Graph{Stages: trial.stages, Needs: trial.program.Needs, Near: trial.near, Rows: trial.rows}, nil
 		},
 	}
-	if !j.Caches {
-		request.LeastHomes = j.Nodes + 1
-	}
 	if j.planner, err = plan.New(request); err != nil {
 		return err
 	}
@@ -81,7 +78,7 @@ func (j *job) price() (err error) {
 	if err != nil {
 		return err
 	}
-	plans.Input = in.name
+	j.openCache()
 	plans.Trim()
 	j.admitted = admit.Job{ID: fmt.Sprint(in.name, "/", in.uses), User: j.user, Length: plans.Length(), Alternatives: plans}
 	return nil
@@ -100,7 +97,7 @@ func (j *job) cut(name string, shape flow.Shape) (flow.Program, error) {
 func (j *job) start() (err error) {
 	grant := j.admitted.Grant
 	stop := stopwatch(&j.result.Real.Planning)
-	if j.choice, err = j.planner.Fit(j.admitted.Alternatives, grant.Plan, grant.Nodes, grant.Cached); err != nil {
+	if j.choice, err = j.planner.Fit(j.admitted.Alternatives, grant.Plan, grant.Nodes); err != nil {
 		return err
 	}
 	stop()

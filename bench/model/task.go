@@ -118,9 +118,9 @@ func (t *task) takeIn(reads []pieceRead) {
 		}
 		var slivers []holding // which share requests
 		for _, read := range reads {
-			from, cached := t.home(read.piece)
-			if !cached {
-				from = t.holder(read.piece, t.node, t.order.Avoid)
+			from := read.home
+			if from < 0 || t.machines[from].down {
+				from = t.holder(t.input.pieces[read.piece].Nodes, t.node, t.order.Avoid)
 			}
 			if read.bytes > maxSliver {
 				t.read(c, from, t.node, read.bytes, 1)

@@ -41,8 +41,7 @@ func (j *job) read(c charge, from, to int, bytes, requests float64) {
 }
 
 // holder picks the copy of a piece that a node reads: its own, or one that is not to be avoided, or one that is clearly less busy.
-func (d *driver) holder(piece, reader int, avoid []int) int {
-	pair := d.input.pieces[piece].Nodes
+func (d *driver) holder(pair [2]int, reader int, avoid []int) int {
 	backlog := func(node int) int { return d.machines[node].out.backlog() + d.machines[node].disk.backlog() }
 	for _, worse := range []func(node, other int) bool{
 		func(node, _ int) bool { return d.machines[node].down },

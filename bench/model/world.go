@@ -12,7 +12,6 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/job/admit"
 	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
 	"github.com/kestrel-ridge/chirpdb/internal/job/schedule"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 )
 
 const (
@@ -34,7 +33,6 @@ type world struct {
 	jobs        []*job // unfinished
 	transfers   []*transfer
 	lag         admit.Lag
-	caches      *admit.Caches
 	busy        [][]float64 // by reading and node: see watchProcessors
 	hogsAt      float64     // when the late hogs start; set by the first job
 	submissions int
@@ -84,7 +82,7 @@ func (r *Result) race(rivals []Case) error {
 }
 
 func newWorld(c Case) *world {
-	w := &world{Case: c, clock: newClock(), racks: schedule.Racks{}, random: rand.New(rand.NewPCG(c.Seed, 1)), caches: admit.NewCaches(replica.CacheLasts)}
+	w := &world{Case: c, clock: newClock(), racks: schedule.Racks{}, random: rand.New(rand.NewPCG(c.Seed, 1))}
 	w.mix = mix{rand.New(rand.NewPCG(c.Seed, 2)), map[string]*input{}}
 	if c.Traffic == nil {
 		w.first = place(c, "0", w.random)
@@ -219,7 +217,7 @@ func (w *world) queue() (jobs []*admit.Job) {
 func (w *world) startJobs() {
 	cluster := admit.ClusterOf(w.reports())
 	w.lag.Advance(dateOf(w.now), w.queue())
-	cluster.Caches, cluster.Surge = w.caches, w.lag.Surge()
+	cluster.Surge = w.lag.Surge()
 	started := admit.Start(w.queue(), cluster)
 	for _, j := range w.jobs {
 		if slices.Contains(started, &j.admitted) && w.err == nil {

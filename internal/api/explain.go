@@ -16,6 +16,11 @@ func size(bytes int64) string { return humanize.IBytes(uint64(max(0, bytes))) }
 func (e Explanation) Text() string {
 	var b strings.Builder
 	fmt.Fprintf(&b, "Input: %s on %d of %s\n", size(e.InputBytes), e.Holders, countNodes(e.ClusterNodes))
+	if e.WillCacheOn > 0 {
+		fmt.Fprintf(&b, "Cache: to be filled on %s, for this signal's jobs\n", countNodes(e.WillCacheOn))
+	} else if e.CachedOn > 0 {
+		fmt.Fprintf(&b, "Cache: on %s\n", countNodes(e.CachedOn))
+	}
 	fmt.Fprintf(&b, "Nodes: %v\n", e.Rates)
 	if e.Trunk > 0 {
 		fmt.Fprintf(&b, "Rooms: two, joined by %.0f MB/s\n", e.Trunk/1e6)
@@ -109,8 +114,8 @@ func Why(plans []Plan, uses int) string {
 	case won.Placement == Rebalance && rival.Placement != Rebalance:
 		return fmt.Sprintf("The signal had %d recent jobs. Moving it once takes %s, and then each job takes %s instead of %s with %s.",
 			uses, seconds(won.MoveSeconds), seconds(won.Seconds-won.MoveSeconds), seconds(rival.Seconds), rival.name())
-	case won.Placement == Cache && won.MoveSeconds > 0:
-		return fmt.Sprintf("Caching the rows on all nodes takes %s, and then each job takes %s instead of %s with %s.",
+	case won.Placement == Cache && won.MoveSeconds > 0 && rival.Placement != Cache:
+		return fmt.Sprintf("Caching the rows takes %s, and then each job takes %s instead of %s with %s.",
 			seconds(won.MoveSeconds), seconds(won.Seconds-won.MoveSeconds), seconds(rival.Seconds), rival.name())
 	case rival.Seconds >= won.Seconds:
 		return fmt.Sprintf("It takes %s, against %s for %s, which mostly waits for %s.",

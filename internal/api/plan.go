@@ -33,6 +33,9 @@ type Explanation struct {
 	InputBytes   int64 `json:"input_bytes"`
 	Holders      int   `json:"holders"` // nodes with either copy of the input
 	ClusterNodes int   `json:"cluster_nodes"`
+	// CachedOn counts the nodes through whose caches the job reads, and WillCacheOn those of a new cache that it has filled.
+	CachedOn    int `json:"cached_on,omitempty"`
+	WillCacheOn int `json:"will_cache_on,omitempty"`
 	// Rates are the medians of those that the nodes have learnt.
 	Rates Rates `json:"rates"`
 	// Trunk is the bytes a second between two rooms of nodes, if their transfers have shown any.

@@ -3,8 +3,8 @@
 // A job owns no nodes. Its tasks pass those that are due later, wherever they meet, so
 // only the work that is due earlier stands in its way.
 //
-// The package reads no clock. Every decision is a function of the list of unfinished jobs and
-// of what is known to be cached, or of a Lag that starts from that list, so a node that takes over admission has nothing to rebuild.
+// The package reads no clock. Every decision is a function of the list of unfinished jobs,
+// or of a Lag that starts from that list, so a node that takes over admission has nothing to rebuild.
 package admit
 
 import (
@@ -50,8 +50,6 @@ type Job struct {
 type Grant struct {
 	Plan  int   `json:"plan"` // among its alternatives
 	Nodes []int `json:"nodes"`
-	// Cached lists the nodes whose caches the plan finds the input in. It includes any that are down.
-	Cached []int `json:"cached,omitempty"`
 	// Crowding is the delay to other users, as it is priced, from a second's work on each of the nodes.
 	Crowding float64 `json:"crowding,omitempty"`
 	// Wait is the seconds of work that is due earlier on the nodes.
@@ -70,9 +68,8 @@ type Cluster struct {
 	// Spilled is the room that running jobs' tiles have taken, which will be free again.
 	Spilled int64
 	// rooms has each node's part of those two, the largest first.
-	rooms  []int64
-	Caches *Caches
-	Surge  float64 // see Lag
+	rooms []int64
+	Surge float64 // see Lag
 }
 
 // ClusterOf reads the nodes' reports.
@@ -149,7 +146,6 @@ func Start(jobs []*Job, c Cluster) (started []*Job) {
 			v.largest.lent += grant.Disk
 		}
 		job.Take(grant)
-		c.Caches.Note(job)
 		started = append(started, job)
 	}
 	return started
@@ -177,9 +173,6 @@ func (j *Job) Take(g *Grant) {
 		return
 	}
 	alt := j.Alternatives.Plans[g.Plan]
-	if g.Cached == nil {
-		alt = alt.Filling(1)
-	}
 	for _, node := range j.Alternatives.Holders {
 		j.Work[node] = alt.Serving / float64(max(1, len(j.Alternatives.Holders)-alt.Holders))
 	}

@@ -82,18 +82,17 @@ func TestTwentyJobsOnAPackedSignalCostLittleMoreThanOneMove(t *testing.T) {
 	for k := range r.Pieces {
 		r.Pieces[k].Nodes = [2]int{k % 3, 3 + k%3}
 	}
-	r.LeastHomes, r.Fixed = 1, true
+	r.Caching.Widest, r.Caching.Reuses, r.Fixed = len(r.Pieces)/2, 1, true
 	c := ClusterOf(w.reports)
-	c.Caches = NewCaches(time.Hour)
 	move, seconds := float64(len(r.Pieces))*(8<<20)/6/w.reports[0].Rates.Wire, 0.0
 	for r.Uses = range 20 {
 		job := &Job{Alternatives: w.price(r)}
 		Start([]*Job{job}, c)
 		alt := job.Alternatives.Plans[job.Grant.Plan]
-		if seconds += alt.Seconds; alt.Placement == plan.Cache && job.Grant.Cached == nil {
-			seconds += max(move, alt.Fill.Seconds)
+		if seconds += alt.Seconds; r.Uses == 0 && seconds < move {
+			t.Errorf("the first takes %.1f s, in which its rows can't leave their holders", seconds)
 		}
-		r.Hot = true
+		r.Caching.Ring = job.Alternatives.Cache
 	}
 	if ideal := move + 20*w.alternatives(32).Length(); seconds > 1.3*ideal {
 		t.Errorf("they take %.1f s, against %.1f s", seconds, ideal)

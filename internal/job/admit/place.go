@@ -39,7 +39,6 @@ type view struct {
 	// holders and others have the nodes that the job may use, in the order in which they
 	// would end a usual share of it.
 	holders, others []*node
-	caches          [][]int // the sets of nodes that have the input cached
 	sending         float64 // the holders' mean
 	users           float64 // that its work would delay
 	running         int     // the other jobs that have started
@@ -54,7 +53,7 @@ type view struct {
 }
 
 func newView(job *Job, jobs []*Job, c Cluster) *view {
-	v := &view{alternatives: cmp.Or(job.Alternatives, new(plan.Alternatives)), nodes: make(map[int]*node, len(c.Memory)), cluster: c, caches: c.Caches.of(job)}
+	v := &view{alternatives: cmp.Or(job.Alternatives, new(plan.Alternatives)), nodes: make(map[int]*node, len(c.Memory)), cluster: c}
 	for id, budget := range c.Memory {
 		n := &node{id: id, speed: v.alternatives.Speed(id), budget: budget, free: budget}
 		if v.nodes[id] = n; slices.Contains(v.alternatives.Spared, id) {
@@ -145,13 +144,13 @@ func (n *node) reservation(memory int64) int64 {
 // fits reports whether a node has a job's memory. A job may take half of what is free, so that a smaller one still fits.
 func (n *node) fits(memory int64) bool { return 2*n.reservation(memory) <= n.free }
 
-// team returns the best nodes for a plan, but for some. Those that have its memory come first.
-func (v *view) team(b *plan.Alternative, but map[int]bool) []*node {
+// team returns the best nodes for a plan. Those that have its memory come first.
+func (v *view) team(b *plan.Alternative) []*node {
 	team := make([]*node, 0, b.Width())
 	take := func(nodes []*node, count int) {
 		for _, fits := range []bool{true, false} {
 			for k := 0; k < len(nodes) && count > 0; k++ {
-				if nodes[k].fits(b.Memory) == fits && !but[nodes[k].id] {
+				if nodes[k].fits(b.Memory) == fits {
 					team, count = append(team, nodes[k]), count-1
 				}
 			}
@@ -195,42 +194,13 @@ func (v *view) delay(work float64) float64 {
 // posting is a plan on some nodes.
 type posting struct {
 	plan.Price
-	team   []*node
-	cached []int   // see Grant
-	work   float64 // as it was priced
+	team []*node
 }
 
-// post returns the cheapest nodes for a plan. One that reads through caches takes a set of its width
-// that has the input, or fills another. Those sets never overlap, so a hot input gains only as many as fit the cluster.
+// post returns the cheapest nodes for a plan.
 func (v *view) post(b *plan.Alternative) posting {
-	best, width := posting{Price: plan.Price{Total: api.Unplaceable}}, b.Width()
-	var taken map[int]bool
-	for _, set := range v.caches {
-		if b.Placement != plan.Cache {
-			break
-		}
-		team := v.usable(set)
-		if len(set) != width && len(team) != width {
-			continue
-		}
-		if taken == nil {
-			taken = map[int]bool{}
-		}
-		for _, id := range set {
-			taken[id] = true
-		}
-		if price := v.price(b, team); price.Total < best.Total {
-			price.Cached, best = true, posting{team: team, cached: set, work: b.Work}
-			best.Price = price
-		}
-	}
-	if team := v.team(b, taken); taken == nil || len(team) == width {
-		filling := b.Filling(v.alternatives.FillShare(len(v.caches)))
-		if price := v.price(&filling, team); price.Total < best.Total {
-			best = posting{Price: price, team: team, work: filling.Work}
-		}
-	}
-	return best
+	team := v.team(b)
+	return posting{v.price(b, team), team}
 }
 
 // usable returns those of some nodes that are up and not spared.
@@ -260,7 +230,7 @@ func (v *view) cheapest() (*Grant, []plan.Price) {
 	var best posting
 	for k, p := range postings {
 		if prices[k] = p.Price; k == 0 || p.Total < best.Total {
-			g.Plan, g.Cached, best = k, p.cached, p
+			g.Plan, best = k, p
 		}
 	}
 	alt := &v.alternatives.Plans[g.Plan]
@@ -276,7 +246,7 @@ func (v *view) cheapest() (*Grant, []plan.Price) {
 // chargeOverruns takes away the credit for thrift from each plan that would end a horizon later than the quickest would after all the other jobs.
 // A job never widens, so such a plan would run on beside idle nodes. It is priced at no less work than the quickest.
 func (v *view) chargeOverruns(postings []posting) {
-	delay := func(k int) float64 { return v.delay(postings[k].work) }
+	delay := func(k int) float64 { return v.delay(v.alternatives.Plans[k].Work) }
 	seconds := func(k int) float64 { return postings[k].Total - postings[k].Wait - delay(k) }
 	quickest := 0
 	for k := range postings {

@@ -111,3 +111,15 @@ func TestAGrantHasTheWaitForEarlierWork(t *testing.T) {
 		t.Errorf("it waits %g s", g.Wait)
 	}
 }
+
+func TestOtherUsersMakeTheftsDearer(t *testing.T) {
+	w := newWorld(t, 32)
+	c, alternatives := ClusterOf(w.reports), w.alternatives(28)
+	crowding := func(others []*Job) float64 {
+		grant, _ := Place(&Job{Length: alternatives.Length(), Alternatives: alternatives}, others, c)
+		return grant.Crowding
+	}
+	if idle, busy := crowding(nil), crowding([]*Job{{User: "a"}, {User: "b"}}); idle != 0 || busy < 1 {
+		t.Errorf("a second's move costs others %v s when idle, and %v beside two users", idle, busy)
+	}
+}

@@ -57,7 +57,7 @@ func (w *world) request(log2 int) plan.Request {
 	for k := range int(n >> 22) {
 		r.Pieces = append(r.Pieces, plan.Piece{Bytes: 8 << 20, Nodes: [2]int{k % nodes, (k + nodes/2) % nodes}})
 	}
-	r.LeastHomes, r.Homes = nodes+1, func(ids []int) [][2]int { return inRuns(ids, len(r.Pieces)) }
+	r.Caching.Homes = func(ids []int) [][2]int { return inRuns(ids, len(r.Pieces)) }
 	return r
 }
 

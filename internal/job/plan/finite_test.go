@@ -39,7 +39,7 @@ func degraded(t *testing.T, args recipe.Args, random *rand.Rand) Request {
 		t.Fatal(err)
 	}
 	up := random.Perm(n)[random.IntN(oneOf(random, min(4, n), n)):]
-	r := Request{Seed: 1, Placement: oneOf(random, Auto, Auto, Auto, Stay, Spread, Cache, Rebalance), Uses: random.IntN(3), Hot: random.IntN(2) == 0, LeastHomes: 1}
+	r := Request{Seed: 1, Placement: oneOf(random, Auto, Auto, Auto, Stay, Spread, Cache, Rebalance), Uses: random.IntN(3), Caching: Caching{Reuses: random.IntN(2), Widest: n}}
 	r.Nodes = slices.DeleteFunc(oneOf(random, machines(n), unequal(n, 4, random), unequal(n, 100, random)), func(p load.Report) bool { return !slices.Contains(up, p.Node) })
 	cores, machine := oneOf(random, 1, 2, 16), uint64(random.IntN(2))
 	for i := range r.Nodes {
@@ -59,7 +59,7 @@ func degraded(t *testing.T, args recipe.Args, random *rand.Rand) Request {
 		}
 		stored, r.Pieces = append(stored, box), append(r.Pieces, p)
 	}
-	r.Homes = func(ids []int) (homes [][2]int) {
+	r.Caching.Homes = func(ids []int) (homes [][2]int) {
 		for k := range stored {
 			homes = append(homes, [2]int{ids[k%len(ids)], ids[(k+1)%len(ids)]})
 		}
@@ -128,7 +128,7 @@ func TestEveryFigureIsFiniteWhicheverNodesAreDown(t *testing.T) {
 				alternatives, err := s.Alternatives(t.Context())
 				check(alternatives, err)
 				for alt := range alternatives.Plans {
-					choice, err := s.Fit(alternatives, alt, s.ids(s.found[alt].nodes), nil)
+					choice, err := s.Fit(alternatives, alt, s.ids(s.found[alt].nodes))
 					check(choice, err)
 					for stage := range choice.Stages {
 						if sum := s.sharedOut(stage); math.Abs(sum-1) > 1e-9 {

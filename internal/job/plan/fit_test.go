@@ -17,7 +17,7 @@ func TestAGrantOfNodesOutOfSightSaysToTryAgain(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if _, err := s.Fit(alternatives, 0, []int{99}, nil); !errors.Is(err, errs.Unavailable) {
+	if _, err := s.Fit(alternatives, 0, []int{99}); !errors.Is(err, errs.Unavailable) {
 		t.Errorf("got %v", err)
 	}
 }

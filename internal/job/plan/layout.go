@@ -25,6 +25,8 @@ type layout struct {
 	sending float64
 
 	decoding decoding
+	// kept is the part of the rows that a node would fetch, but has cached for earlier jobs.
+	kept float64
 }
 
 // newLayout balances the pieces over their copies, or reads only first copies.
@@ -135,18 +137,6 @@ func (l *layout) whole(st *flow.Stage, nodes int) float64 {
 		return min(1, float64(nodes)/float64(l.runs))
 	}
 	return min(1, float64(st.Tasks)/float64(l.runs))
-}
-
-// cachedLayout is the input as it is read through some nodes' caches. Where one is down, the real copies serve.
-func (s *Planner) cachedLayout(ids []int) *layout {
-	pieces := slices.Clone(s.request.Pieces)
-	for i, homes := range s.request.Homes(ids) {
-		if _, up := s.index[homes[0]]; up {
-			pieces[i].Nodes = homes
-		}
-	}
-	l, _ := newLayout(s.cluster, pieces, false) // New has found a copy of each that is up
-	return l
 }
 
 // holding counts those of some nodes that have any of the input.

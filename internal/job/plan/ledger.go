@@ -23,7 +23,7 @@ const (
 
 // solveFinalists has the ledger price the quickest plan, and again for as long as that puts another ahead.
 func (s *Planner) solveFinalists(t *Alternatives) {
-	seconds := func(c *candidate) float64 { return s.summarize(t, c).Filling(t.FillShare(0)).Seconds }
+	seconds := func(c *candidate) float64 { return s.summarize(t, c).Seconds }
 	all := make([]float64, len(s.found))
 	for i := range all {
 		all[i] = seconds(&s.found[i])

@@ -283,8 +283,8 @@ func TestACacheIsFilledOnlyWhereThatPays(t *testing.T) {
 		"packed, and often too": {packedJob, 3, true},
 	} {
 		r := c.job.on(machines(75), Blocks)
-		r.LeastHomes, r.Fixed, r.Uses, r.Hot = 1, true, c.uses, true
-		if got, e, _ := best(r); got.Placement == Cache != c.want {
+		r.Caching.Least, r.Fixed, r.Uses, r.Caching.Reuses = 1, true, c.uses, c.uses
+		if _, e, _ := best(r); e.WillCacheOn > 0 != c.want {
 			t.Errorf("%s:\n%s", name, e.Text())
 		}
 	}

@@ -87,7 +87,7 @@ func BenchmarkRealJobs(b *testing.B) {
 func BenchmarkPopularSignal(b *testing.B) {
 	inRuns := func(k, _ int, _ *rand.Rand) [2]int { return [2]int{k / 2, (k/2 + 1) % 32} }
 	r := dedispersion{28, 1, 1, 2, signal.Voltage, inRuns}.on(b, rentedMachines(1000))
-	r.LeastHomes, r.Uses, r.Hot = 1, 100, true
+	r.Caching.Widest, r.Uses, r.Caching.Reuses = 32, 100, 100
 	for b.Loop() {
 		choose(b, r)
 	}

@@ -98,7 +98,8 @@ func (t *traffic) nearRows(i int) float64 {
 	case t.Relay: // tasks are handed out with no regard to their rows
 		return held
 	}
-	return t.whole*lesser(1, held/stretchOf(t.Stage, t.even)) + (1-t.whole)*held
+	near := t.whole*lesser(1, held/stretchOf(t.Stage, t.even)) + (1-t.whole)*held
+	return near + (1-near)*t.input.kept
 }
 
 // farTiles returns the part of a node's fetches that other nodes serve.

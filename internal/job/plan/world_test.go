@@ -86,13 +86,14 @@ func (j job) on(nodes []load.Report, method string) Request {
 	for k := range j.pieces() {
 		r.Pieces = append(r.Pieces, Piece{Bytes: j.samples() * j.width / int64(j.pieces()), Nodes: j.place(k, len(nodes), random)})
 	}
-	r.Homes = func(ids []int) (homes [][2]int) {
+	r.Caching.Homes = func(ids []int) (homes [][2]int) {
 		for k := range j.pieces() {
-			homes = append(homes, [2]int{ids[k%len(ids)], ids[(k+1)%len(ids)]})
+			run := k * len(ids) / j.pieces()
+			homes = append(homes, [2]int{ids[run], ids[(run+1)%len(ids)]})
 		}
 		return homes
 	}
-	r.LeastHomes = len(nodes) + 1
+	r.Caching.Widest, r.Caching.Least = len(nodes), len(nodes)+1
 	return r
 }
 
@@ -108,10 +109,10 @@ func best(r Request) (Choice, api.Explanation, error) {
 	}
 	var prices []Price
 	for _, b := range alternatives.Plans {
-		prices = append(prices, Price{Total: b.Filling(alternatives.FillShare(0)).Seconds})
+		prices = append(prices, Price{Total: b.Seconds})
 	}
 	alt := slices.Index(prices, Price{Total: alternatives.Length()})
-	c, err := s.Fit(alternatives, alt, s.ids(s.found[alt].nodes), nil)
+	c, err := s.Fit(alternatives, alt, s.ids(s.found[alt].nodes))
 	return c, s.Explain(c, prices), err
 }
 

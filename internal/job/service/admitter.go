@@ -16,7 +16,6 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
 	"github.com/kestrel-ridge/chirpdb/internal/job/admit"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 )
 
 // retryPause spaces the tries at something that was unavailable.
@@ -32,9 +31,8 @@ type admitter struct {
 
 	mu struct {
 		sync.Mutex
-		jobs   map[string]*entry
-		caches *admit.Caches
-		lag    admit.Lag
+		jobs map[string]*entry
+		lag  admit.Lag
 		// slowDisks is plan.SlowDisks, and hogged is load.Hogged, as they were when surveyed.
 		slowDisks, hogged []int
 		surveyed          time.Time
@@ -63,7 +61,7 @@ func (s *Service) admit(ctx context.Context, fence catalog.Cond) {
 	tasks.Go(func() { s.Picture.Gather(ctx, s.up) })
 	tasks.Go(func() { s.pruneHistory(ctx) })
 	a := &admitter{Service: s, fence: fence, nudged: make(chan struct{}, 1)}
-	a.mu.jobs, a.mu.caches = map[string]*entry{}, admit.NewCaches(replica.CacheLasts)
+	a.mu.jobs = map[string]*entry{}
 	defer a.retire()
 	for ctx.Err() == nil {
 		if a.follow(ctx, func(r record) { tasks.Go(func() { a.supervise(ctx, r) }) }) != nil {
@@ -232,7 +230,7 @@ func (s *Service) cluster() admit.Cluster { return admit.ClusterOf(s.Picture.Cac
 // cluster adds what only the admitter knows. The lock must be held while it is used.
 func (a *admitter) cluster() admit.Cluster {
 	c := a.Service.cluster()
-	c.Caches, c.Surge = a.mu.caches, a.mu.lag.Surge()
+	c.Surge = a.mu.lag.Surge()
 	return c
 }
 

@@ -311,7 +311,7 @@ func (d *driver) try(ctx context.Context) (err error) {
 		d.tracker.open(d.record.Job)
 		d.enter(planned)
 	}
-	d.problem.Homes = d.record.Plan.Homes
+	d.problem.Homes = d.problem.HomesOn(d.record.Plan.Homes)
 	if err := d.problem.Rejoin(ctx, d.record.Plan.Shape); err != nil {
 		return err
 	}

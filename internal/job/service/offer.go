@@ -122,7 +122,6 @@ func (s *Service) serveOffer(_ context.Context, o offer) (verdict, error) {
 	switch {
 	case o.Purpose == toReplan:
 		e.Take(v.Grant)
-		c.Caches.Note(e.Job)
 		a.mu.jobs[o.ID], e.heard = e, monotonic.Now()
 	case o.Purpose == toQueue && (known || v.Full == nil):
 		a.mu.jobs[o.ID], v.Full = e, nil

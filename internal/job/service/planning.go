@@ -26,7 +26,6 @@ func (s *Service) planRequest(ctx context.Context, r *record, problem *worker.Pr
 	ask := plan.Request{
 		Method: r.Request.Method, Placement: r.Request.Placement, Width: r.Request.Width, Seed: rand.Uint64(),
 		SecondCopy: r.Request.SecondCopy, Racks: s.racks(), Pieces: pieces(problem), Tables: problem.Recipe.TableBytes(),
-		Homes: func(nodes []int) [][2]int { return homesOfPieces(problem, nodes) },
 		Stages: func(method string, shape flow.Shape) ([]flow.Stage, error) {
 			program, err := problem.Program(method, shape)
 			if err != nil {
@@ -52,7 +51,7 @@ func (s *Service) planRequest(ctx context.Context, r *record, problem *worker.Pr
 		s.Picture.Copy(rpc.Hurried(ctx, true), admitter)
 	}
 	ask.Nodes, ask.Spared = s.Picture.Cached(s.up()), s.Spared()
-	ask.LeastHomes = leastHomes(ask)
+	ask.Caching = caching(problem, ask.Nodes)
 	if ask.Width <= len(s.Members.Nodes()) { // a node that is down costs time, and not the job
 		ask.Width = min(ask.Width, len(ask.Nodes))
 	}
@@ -103,7 +102,7 @@ func (r *record) price(ctx context.Context, ask plan.Request, why purpose) (plan
 	if r.Alternatives, err = planner.Alternatives(ctx); err != nil {
 		return nil, err
 	}
-	if r.Alternatives.Input = r.Refs[0].String(); why != toExplain {
+	if why != toExplain {
 		r.Alternatives.Trim()
 	}
 	if why == toQueue {
@@ -195,7 +194,7 @@ func (d *driver) choose(ctx context.Context, r *record, ask plan.Request) (plan.
 
 // fit returns the plan that a grant names.
 func (r *record) fit(planner *plan.Planner, g *admit.Grant) (plan.Choice, error) {
-	choice, err := planner.Fit(r.Alternatives, g.Plan, g.Nodes, g.Cached)
+	choice, err := planner.Fit(r.Alternatives, g.Plan, g.Nodes)
 	choice.Crowding, choice.Wait = g.Crowding, g.Wait
 	return choice, err
 }

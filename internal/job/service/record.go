@@ -162,7 +162,6 @@ func (s *Service) saveWith(ctx context.Context, r *record, conds []catalog.Cond,
 // setPlan adopts a plan.
 func (r *record) setPlan(c plan.Choice, problem *worker.Problem, reports func() []load.Report) {
 	c.Shape.Layout, c.Shape.Widths, r.Definition = problem.Layout, problem.Widths(), r.args().Definition
-	c.Homes = homes(problem, c.Homes)
 	if program, err := problem.Program(c.Method, c.Shape); err == nil { // or the driver will meet the same error
 		r.Cut = flow.CutOf(program)
 	}

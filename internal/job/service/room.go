@@ -18,15 +18,15 @@ const spillLimit = stallLimit / 3
 
 // written returns the bytes of a plan's Disk that a job has taken for good, given how far its stages are.
 func written(c *plan.Choice, stages []api.JobStage) (bytes int64) {
-	cached, read := c.Disk-c.Spill, 0.0 // caches fill as the input is read
+	moved, read := c.Disk-c.Spill, 0.0 // a rebalance has ended once the input is read
 	for i, stage := range stages[:min(len(stages), len(c.Stages))] {
 		stored, done := replica.Copies*c.Stages[i].StoreBytes, float64(stage.TasksDone)/float64(max(1, stage.Tasks))
-		bytes, cached = bytes+int64(done*float64(stored)), cached-stored
+		bytes, moved = bytes+int64(done*float64(stored)), moved-stored
 		if c.Stages[i].ReadBytes > 0 {
 			read = max(read, done)
 		}
 	}
-	return bytes + int64(read*float64(cached))
+	return bytes + int64(read*float64(moved))
 }
 
 // spilled returns the bytes of the job's tiles that were on disk when the last try began.

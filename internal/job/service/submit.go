@@ -50,6 +50,7 @@ func (s *Service) Submit(ctx context.Context, caller api.Caller, request api.Job
 		var d *draft
 		if d, err = s.draft(ctx, caller, request, toQueue); err == nil {
 			if err = s.enqueue(ctx, d); err == nil {
+				d.fillCache()
 				return d.Job, nil
 			}
 		}
@@ -68,7 +69,8 @@ func (s *Service) Submit(ctx context.Context, caller api.Caller, request api.Job
 type draft struct {
 	*record
 	explanation api.Explanation
-	uses        uses
+	uses        uses   // of its input, with this job
+	fillCache   func() // begins to fill any that it has opened
 	keyIsNew    catalog.Cond
 }
 
@@ -149,6 +151,8 @@ func (s *Service) draft(ctx context.Context, caller api.Caller, request api.JobR
 	if err := cmp.Or(reads.Wait(), err); err != nil {
 		return nil, err
 	}
+	opened, _ := planner.Opened()
+	d.uses, d.fillCache = d.uses.after(planner, now), func() { s.fillCache(problem, opened) }
 	v, err := s.offer(ctx, d.record, why)
 	if err != nil {
 		return nil, err
@@ -237,7 +241,7 @@ func (s *Service) enqueue(ctx context.Context, d *draft) error {
 	conds := []catalog.Cond{d.unchanged()}
 	ops := []catalog.Op{
 		catalog.PutJSON(activePrefix+d.ID, d.record).IfRoom(),
-		catalog.PutJSON(usesKey(d.Refs[0]), uses{Count: d.uses.recent(d.Submitted) + 1, Last: d.Submitted}),
+		catalog.PutJSON(usesKey(d.Refs[0]), d.uses),
 		version.Register(d.ID),
 	}
 	for _, ref := range d.held() {

@@ -90,7 +90,7 @@ func (t *task) read(ctx context.Context, r flow.Read, local bool, dst []byte) er
 		if !local {
 			end, before := t.worker.Monitor.Begin(load.Fetch), t.wire.Load()
 			defer func() { end(min(bytes, t.wire.Load()-before)) }() // some of the rows may be here
-		} else if t.run.stages[t.order.Task.Stage].AtData && homes == nil { // other reads don't press the disk
+		} else if t.run.stages[t.order.Task.Stage].AtData && !homes.Any() { // other reads don't press the disk
 			defer t.worker.Monitor.Begin(load.Read)(bytes)
 		}
 		return input.Read(replica.Through(replica.Avoiding(ctx, t.order.Avoid), homes), r.Box, dst)

@@ -84,7 +84,8 @@ func (w *Worker) carryOn(ctx context.Context, j Join) (*Problem, flow.Program, e
 	if err != nil {
 		return nil, nil, err
 	}
-	problem.Homes = j.Homes
+	problem.Homes = problem.HomesOn(j.Homes)
+	problem.Homes.Keep = j.Keeps
 	if err := problem.Rejoin(ctx, j.Shape); err != nil {
 		return nil, nil, err
 	}

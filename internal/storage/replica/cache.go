@@ -100,7 +100,7 @@ func (c *cache) read(ctx context.Context, key cacheKey, size int64, spans []segm
 	select {
 	case <-e.filled:
 	case <-ctx.Done():
-		return ctx.Err()
+		return context.Cause(ctx)
 	}
 	if e.err != nil {
 		return e.err
@@ -111,6 +111,13 @@ func (c *cache) read(ctx context.Context, key cacheKey, size int64, spans []segm
 		c.evict(key, e)
 	}
 	return err
+}
+
+// has reports whether a piece is cached, or on its way.
+func (c *cache) has(key cacheKey) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.pieces[key] != nil
 }
 
 func (c *cache) fill(ctx context.Context, e *cached, fetch supplier) error {

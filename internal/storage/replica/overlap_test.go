@@ -18,7 +18,7 @@ func TestAColdHomeFetchesSeveralPiecesOfARequestAtOnce(t *testing.T) {
 				c.stores[home].cache.dirs = []string{t.TempDir()}
 				c.delay(0, 100*time.Millisecond)
 				c.delay(1, 100*time.Millisecond)
-				c.expect(Through(c.ctx, Homes{home}), 400*time.Millisecond, channels)
+				c.expect(Through(c.ctx, onRing(home)), 400*time.Millisecond, channels)
 			})
 		})
 	}

@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"slices"
 	"time"
@@ -29,9 +30,9 @@ const (
 // sliver is a gapless piece of which little is wanted.
 type sliver struct {
 	*Piece
-	turns  []Copy // with the next to ask first
-	cached *Piece // set while that is its home: see getRequest
-	read   bool   // or is being read apart
+	turns  []Copy  // with the next to ask first
+	cached *atHome // set while that is its home: see getRequest
+	read   bool    // or is being read apart
 
 	failed int       // how many requests in a row have ended in an error
 	late   int       // how many have timed out
@@ -41,8 +42,8 @@ type sliver struct {
 }
 
 func (r *reading) newSliver(ctx context.Context, p *Piece) *sliver {
-	if home, cached := r.cachedCopy(ctx, p); cached != nil {
-		return &sliver{Piece: p, turns: []Copy{home}, cached: cached}
+	if home := r.homeFor(ctx, p, r.coding.Bytes(p.Box.Overlap(r.box))); home != nil {
+		return &sliver{Piece: p, turns: []Copy{cacheCopy(home.Node)}, cached: home}
 	}
 	return &sliver{Piece: p, turns: r.byPromise(ctx, p.Copies)}
 }
@@ -62,7 +63,7 @@ func (r *reading) sharingOf(p *sliver) sharing {
 	}
 	isLast := !slices.ContainsFunc(p.turns[1:], r.isPrompt)
 	if p.cached != nil {
-		with.least = homeTimeout
+		with.least = r.patienceWith(p.cached, 0).Most
 	} else if isLast && (p.Stripe == nil || p.late > 0) { // a sealed piece is decoded only if its own disk stalls
 		with.least = leastLastTimeout
 	}
@@ -170,8 +171,11 @@ func (r *reading) readTogether(ctx context.Context, with sharing, slivers []*sli
 		case arrived >= 0:
 			r.decode(arrivals[i])
 			p.read = true
-		case p.cached != nil && slow && first.read: // the home is still filling its cache
+		case p.cached != nil && (first.read || errors.Is(err, errs.Conflict) && !p.cached.Waits): // the home is still filling its cache
+			waiting := *p.cached
+			waiting.Waits, p.cached = true, &waiting
 		case p.cached != nil:
+			r.reads.shun(p.turns[0].Segment)
 			p.turns, p.cached = r.byPromise(ctx, p.Copies), nil
 		case slow:
 			r.reads.shun(p.turns[0].Segment)

@@ -106,7 +106,7 @@ func TestSliversWaitTogetherForAHomeAndLeaveItTogether(t *testing.T) {
 					c.delay(0, 0)
 					c.delay(1, 0)
 				}
-				c.expect(Through(c.ctx, Homes{2}), min(wait, homeTimeout)+200*time.Millisecond, requests)
+				c.expect(Through(c.ctx, onRing(2)), min(wait, leastLastTimeout)+200*time.Millisecond, requests)
 			})
 		})
 	}

@@ -9,6 +9,7 @@
 //	what is where  piece, roster, disks
 //	writing        write, stream and feed (as a piece is made), twins (copies that were computed twice), choose (where), withdraw (after a failure), unsynced (before a commit)
 //	reading        read (samples), fetch (bytes); speeds times both, and transfer moves one copy
+//	caches         cache (one node's), homes (which nodes cache a piece), through (reading by way of them), fill
 //	stripes        stripe, code (the arithmetic), seal (writing one), solve and decode (one member from the rest), degraded (when a read does that), salvage (the pages that are left)
 //	upkeep         survey, recopy, restore, link, scrub
 package replica
@@ -110,6 +111,7 @@ type Store struct {
 	askedRuns, servedRuns *priority.Room
 
 	cache   cache
+	filling chan struct{} // full while a piece is being cached ahead of its readers
 	scratch disk.Scratch
 
 	// Reclaiming, if set, reports whether this node is giving back the room of further copies, or has lately.
@@ -132,7 +134,7 @@ func New(c Config) *Store {
 		segments: map[int]*segment.Segment{}, reads: newSpeeds(c.Node), writes: newSpeeds(c.Node),
 		scratch: c.Scratch, copyRoom: spool.NewBudget(buffers-buffers/4, nil, c.Scratch),
 		decodeRoom: spool.NewBudget(buffers/8, nil, c.Scratch), windowRoom: spool.NewBudget(buffers/8, nil, c.Scratch),
-		catalogHome: c.CatalogHome, dirs: c.Dirs, cache: cache{dirs: dirs, pieces: map[cacheKey]*cached{}},
+		catalogHome: c.CatalogHome, dirs: c.Dirs, cache: cache{dirs: dirs, pieces: map[cacheKey]*cached{}}, filling: make(chan struct{}, 1),
 	}
 	s.batchRoom, s.cache.scratch = spool.NewBudget(buffers, dirs, s.spool), s.Scratch
 	s.askedRuns, s.servedRuns = priority.NewRoom(listedRuns), priority.NewRoom(listedRuns)
@@ -157,6 +159,7 @@ func (s *Store) Routes(mux *http.ServeMux) {
 	mux.Handle("POST "+recopyPath, rpc.JSON(s.recopyHere))
 	mux.Handle("POST "+sealPath, rpc.JSON(s.sealHere))
 	mux.Handle("POST "+restorePath, rpc.JSON(s.restoreHere))
+	mux.Handle("POST "+fillCachePath, rpc.JSON(s.fillCacheHere))
 	mux.Handle("POST "+emptyCachePath, rpc.JSON(s.emptyCacheHere))
 	mux.Handle("POST "+linkPath, rpc.JSON(s.linkHere))
 	mux.Handle("POST "+withdrawPath, rpc.JSON(s.withdrawHere))

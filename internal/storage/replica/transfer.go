@@ -221,7 +221,7 @@ type getRequest struct {
 	// Left is how many bytes to send, from the end: another copy sent the rest.
 	Left int64 `json:"left"`
 	// Cached asks the node for this piece from its cache, and not for a copy of its own.
-	Cached *Piece `json:"cached,omitempty"`
+	Cached *atHome `json:"cached,omitempty"`
 	// Decoded asks it to make this member from the rest of its stripe.
 	Decoded *Piece `json:"decoded,omitempty"`
 	// Solved asks it for only one range of that, unchecked, and made Without some roles.
@@ -270,7 +270,7 @@ func (s *Store) getLocal(ctx context.Context, requests []getRequest, w io.Writer
 	}
 	began := monotonic.Now()
 	for i, r := range requests {
-		if i > 0 && time.Since(began) > overlapAfter {
+		if i > 0 && time.Since(began) > overlapAfter || len(requests) > 1 && r.Cached != nil && r.Cached.Waits {
 			return s.answerOverlapped(ctx, requests[i:], w)
 		}
 		if err := s.answer(ctx, r, w); err != nil {
