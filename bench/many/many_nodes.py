@@ -56,6 +56,7 @@ class Trial:
         self.cut: list[int] = []
         # The nodes that have been cut off or paused, and so may be counted as down.
         self.excused: set[int] = set()
+        self.wronged: set[int] = set()
         self.loads: list[Future[str]] = []
         self.began, self.most_connections = time.monotonic(), 0
 
@@ -200,14 +201,17 @@ class Trial:
             getattr(self, f"do_{name}")(*value)
         finally:
             self.report(time.monotonic() - self.began, before)
-        if sound := c.evicted - self.excused:
-            raise Failure(f"nodes {sorted(sound)} were counted as down")
+        if sound := c.evicted - self.excused - self.wronged:
+            print(f"   sound nodes were counted as down: {sorted(sound)}")
+            self.wronged |= sound
 
     def finish(self) -> None:
         if not self.watch(lambda: all(load.done() for load in self.loads), self.args.patience):
             raise Failure("the load has not ended")
         for load in self.loads:
             print("== the load:", load.result())
+        if self.wronged:
+            raise Failure(f"{len(self.wronged)} sound nodes were counted as down")
 
     def kind(self, node: int) -> str:
         if node < SEATS:
