@@ -79,7 +79,7 @@ def set_cut(nodes: Iterable[int], cut: bool) -> None:
 
 
 class Groups:
-    """A cgroup for each seat, one for the relays, and one for the rest, whom a crowded machine slows first."""
+    """A cgroup for each seat, one for the relays, and one for the rest, whom a crowded machine thus slows first."""
 
     def __init__(self, share: float) -> None:
         """Holds each seat's node and member together to a share of a core."""
@@ -92,7 +92,7 @@ class Groups:
         for n in range(SEATS + 2):
             group = self.root / str(n)
             group.mkdir()
-            (group / ("cpu.shares" if old else "cpu.weight")).write_text("10000" if n <= SEATS else "3000")
+            (group / ("cpu.shares" if old else "cpu.weight")).write_text("10000")
             if n < SEATS and old:
                 (group / "cpu.cfs_period_us").write_text(str(period))
                 (group / "cpu.cfs_quota_us").write_text(str(int(period * share)))

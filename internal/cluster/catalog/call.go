@@ -47,8 +47,8 @@ type routes struct {
 	// another is lost, its callers have somewhere to go without a handshake.
 	first, own int
 	heard      time.Time
-	// refused is when another node's member last said that it has no leader.
-	refused time.Time
+	// refused is when another node's member last said that it has no leader, and leaderless when one first did after an answer.
+	refused, leaderless time.Time
 	// proven is when the first became so, or last answered a call.
 	proven time.Time
 	// current ends when another member becomes the first, which moves the watches.
@@ -115,7 +115,6 @@ func (c *Catalog) connectLocked(members []Member, reusable []route) error {
 		}
 	}
 	r.all = all
-	c.dials.Store(c.dialBudget(len(all)))
 	r.own = ownMember(c.cfg.Node, members)
 	if r.first = first; first < 0 {
 		r.moveLocked(r.own)
@@ -219,7 +218,19 @@ func (c *Catalog) noteRefusal(by Member, err error) {
 		c.routes.mu.Lock()
 		defer c.routes.mu.Unlock()
 		c.routes.refused = monotonic.Now()
+		if !c.routes.leaderless.After(c.routes.heard) {
+			c.routes.leaderless = c.routes.refused
+		}
 	}
+}
+
+// awaitsElection reports whether the node should dial no further member, since one has lately said that it has no leader.
+// The others probably have none either, and a handshake from every node would hold up their election.
+// Nodes without a relay are few, and do not wait.
+func (c *Catalog) awaitsElection() bool {
+	c.routes.mu.Lock()
+	defer c.routes.mu.Unlock()
+	return c.cfg.Relay != nil && c.routes.leaderless.After(c.routes.heard) && time.Since(c.routes.leaderless) < c.Timeouts().Election
 }
 
 // mayBeDeaf reports whether the node has had neither an answer nor a refusal for the lifetime of a claim.
@@ -280,7 +291,7 @@ func callHedged[T any](ctx context.Context, c *Catalog, hedge time.Duration, try
 
 	next, began, failed := 0, monotonic.Now(), false
 	launch := func() {
-		for 0 < next && next < len(order) && order[next].conn.GetState() == connectivity.Idle && !c.dials.Load().Allow() {
+		for 0 < next && next < len(order) && order[next].conn.GetState() == connectivity.Idle && c.awaitsElection() {
 			next++
 		}
 		if next == len(order) {

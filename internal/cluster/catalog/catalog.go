@@ -81,7 +81,6 @@ type Catalog struct {
 	drag    atomic.Int64
 	slow    atomic.Bool // see WasSlow
 	repeats *rate.Limiter
-	dials   atomic.Pointer[rate.Limiter] // replaced with the routes
 
 	routes routes
 	fit    atomic.Pointer[func(node int) bool] // see Heed

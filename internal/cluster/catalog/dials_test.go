@@ -9,10 +9,16 @@ import (
 	"testing/synctest"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/test/bufconn"
+
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/timeouts"
 )
 
-// A claim's renewal has half its lifetime, whatever is left of the budget for dials.
+// A claim's renewal has half its lifetime.
 func TestACallOnALargeClusterGetsPastTwoLostMembersInTime(t *testing.T) {
 	t.Parallel()
 	for _, nodes := range []int{299, 1000} {
@@ -65,4 +71,46 @@ func TestAChangeOfSeatsKeepsTheConnectionsToMembersThatStay(t *testing.T) {
 			}
 		}
 	})
+}
+
+// electing is a member that has no leader until some time.
+type electing struct {
+	reader
+	until time.Time
+}
+
+func (m *electing) Txn(ctx context.Context, r *pb.TxnRequest) (*pb.TxnResponse, error) {
+	if time.Now().Before(m.until) {
+		return nil, rpctypes.ErrGRPCNoLeader
+	}
+	return m.reader.Txn(ctx, r)
+}
+
+func TestANodeSitsOutAnElectionButLeavesAMemberThatStaysWithoutALeader(t *testing.T) {
+	t.Parallel()
+	election := timeouts.For(1000).Election
+	for leaderless, wantDials := range map[time.Duration]int32{election * 3 / 4: 1, time.Hour: 2} {
+		synctest.Test(t, func(t *testing.T) {
+			own, others, server := bufconn.Listen(1<<16), (&reader{stuck: "none"}).serve(t), grpc.NewServer()
+			pb.RegisterKVServer(server, &electing{until: time.Now().Add(leaderless)})
+			go server.Serve(own) //nolint:errcheck // it ends with the test
+			defer server.Stop()
+			var dials atomic.Int32
+			c := must(catalog.New(catalog.Config{
+				Node: 300, Nodes: 1000, Members: []catalog.Member{{Node: 0, Addr: "own:1"}, {Node: 1, Addr: "b:1"}, {Node: 2, Addr: "c:1"}},
+				Relay: func(context.Context, string, int64) (catalog.Changes, error) { panic("nothing is followed") },
+				Dial: func(ctx context.Context, addr string) (net.Conn, error) {
+					if dials.Add(1); addr == "own:1" {
+						return own.DialContext(ctx)
+					}
+					return others.DialContext(ctx)
+				},
+			}))
+			defer c.Close()
+			began := time.Now()
+			if _, err := c.Get(t.Context(), "quick"); err != nil || dials.Load() != wantDials || time.Since(began) > c.Timeouts().Claim/4 {
+				t.Errorf("with no leader for %v, a call took %v and %d dials: %v", leaderless, time.Since(began), dials.Load(), err)
+			}
+		})
+	}
 }

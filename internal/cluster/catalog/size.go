@@ -13,9 +13,6 @@ const (
 	repeatsPerSecond = 3000
 	// repeatsAtOnce lets a call try every member.
 	repeatsAtOnce = 5
-	// dialsPerSecond is the same for the connections that those repeats open. When the leader is slow,
-	// every node would otherwise shake hands with every member, and starve them all.
-	dialsPerSecond = 100
 )
 
 // Timeouts returns those for the cluster's present size, and its members' disks.
@@ -37,7 +34,6 @@ func (c *Catalog) Resize(nodes int) {
 	old := c.Timeouts()
 	c.nodes.Store(int64(nodes))
 	c.repeats.SetLimit(share(repeatsPerSecond, nodes))
-	c.dials.Load().SetLimit(share(dialsPerSecond, nodes))
 	if c.Timeouts().Slack == old.Slack {
 		return
 	}
@@ -49,9 +45,3 @@ func (c *Catalog) Resize(nodes int) {
 
 // share returns one node's part of a budget of the whole cluster's.
 func share(perSecond rate.Limit, nodes int) rate.Limit { return perSecond / rate.Limit(max(1, nodes)) }
-
-// dialBudget is for new routes to some members. It begins with enough to get past as many as may be lost,
-// since on a large cluster a claim would lapse before another dial was allowed.
-func (c *Catalog) dialBudget(members int) *rate.Limiter {
-	return rate.NewLimiter(share(dialsPerSecond, int(c.nodes.Load())), members/2)
-}
