@@ -137,6 +137,22 @@ func (s *Store) Heads() (heads load.Heads) {
 	return heads
 }
 
+const (
+	// spinningWait is what a job or a repair may wait at a sound spinning disk, behind some whole pieces and a full write cache.
+	spinningWait = 2 * time.Second
+	// sickSync is longer than a sound one usually takes to sync.
+	sickSync = 150 * time.Millisecond
+)
+
+// patience returns the least that a transfer waits for a disk before it turns to another, given that for quick disks.
+// Turning from a spinning disk that is only busy would have two heads pass over the whole piece. Other nodes' disks are taken to be like this one's.
+func (s *Store) patience(class segment.Class, quick time.Duration) time.Duration {
+	if class > segment.Interactive && s.spins.Load() {
+		return max(quick, spinningWait)
+	}
+	return quick
+}
+
 // DiskOf returns a name that the segments on one disk of this node have in common.
 func (s *Store) DiskOf(id int) string {
 	for pool, ids := range s.pools {
@@ -159,6 +175,8 @@ func (s *Store) WatchDisks(ctx context.Context, probed func(returned bool) error
 		probes.Go(func() { back.CompareAndSwap(false, seg.Probe()) })
 	}
 	probes.Wait()
+	heads := s.Heads()
+	s.spins.Store(heads.Count > 0 && heads.Sync < sickSync.Seconds())
 	if probed != nil {
 		if err := probed(back.Load()); err != nil {
 			return err

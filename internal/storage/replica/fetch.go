@@ -59,7 +59,7 @@ func (s *Store) fetch(ctx context.Context, class segment.Class, p *Piece, sel se
 // is asked again too, since the fault may lie in one connection.
 func (s *Store) fetchCopies(ctx context.Context, class segment.Class, held []Copy, sel selection, parts [][]byte, or detour) (left [][]byte, _ error) {
 	turns, stalls := s.byPromise(ctx, held), 0
-	timeout := s.reads.timeout(totalLen(parts), leastReadTimeout)
+	timeout := s.reads.timeout(totalLen(parts), s.patience(class, leastReadTimeout))
 	deadline := monotonic.Now().Add(timeout + hung)
 	var failures []string
 	verdict := ErrEveryCopyBad

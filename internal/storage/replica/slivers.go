@@ -146,7 +146,7 @@ func (r *reading) readTogether(ctx context.Context, with sharing, slivers []*sli
 		requests = append(requests, getRequest{selection: in.selection, Copy: p.turns[0], Class: r.class, Left: totalLen(in.parts), Cached: p.cached})
 	}
 	first, size := slivers[0], totalLen(parts)
-	timeout := r.reads.timeout(size, with.least)
+	timeout := r.reads.timeout(size, r.patience(r.class, with.least))
 	if first.late > 0 {
 		doubled := r.reads.timeout(size, leastReadTimeout) << min(first.late, 8)
 		timeout = max(timeout, min(doubled, hung-time.Since(first.since)))

@@ -98,6 +98,7 @@ type Store struct {
 	cutOffSeen sync.Map // of each write of a CutOffKey, as a catalog.Cond, to when it was first seen
 
 	reads, writes *speeds
+	spins         atomic.Bool // see patience
 	turns         struct {
 		sync.Mutex
 		next [Copies]int // where choose looks first, for each role

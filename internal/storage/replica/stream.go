@@ -38,7 +38,7 @@ var earlyWrites = semaphore.NewWeighted(mostEarly)
 
 // StreamPiece is WritePiece for size bytes of rows that are made a little at a time.
 // They get their sums and parity while they are in cache, and written and sent while the rest are made.
-// While mostEarly others are, the writing waits for Close.
+// While mostEarly others are, the writing waits for Close. So it does if the disks spin, since each part would cost a seek.
 func (s *Store) StreamPiece(ctx context.Context, owner string, box signal.Box, size int64, hints Hints) (*Writer, error) {
 	if err := checkRows(box, size); err != nil {
 		return nil, err
@@ -47,7 +47,7 @@ func (s *Store) StreamPiece(ctx context.Context, owner string, box signal.Box, s
 	image := segment.NewImage(name, size)
 	ctx, cancel := context.WithCancel(ctx)
 	w := &Writer{image: image, feed: newFeed(image.Bytes, size), rows: rowSummer{piece: p}, cancel: cancel, done: make(chan struct{})}
-	early := earlyWrites.TryAcquire(1)
+	early := !s.spins.Load() && earlyWrites.TryAcquire(1)
 	write := func() {
 		defer close(w.done)
 		if early {

@@ -155,7 +155,7 @@ func (s *Store) write(ctx context.Context, class segment.Class, name segment.Nam
 	}
 	start()
 
-	timeout, isPlaced := s.writes.timeout(p.Size, leastWriteTimeout), to.Want != [Copies]*Site{} && !to.Loose
+	timeout, isPlaced := s.writes.timeout(p.Size, s.patience(class, leastWriteTimeout)), to.Want != [Copies]*Site{} && !to.Loose
 	if isPlaced {
 		timeout = max(timeout, leastPlacedTimeout)
 	}

@@ -175,6 +175,9 @@ func (s *Segment) fill(ctx context.Context, c Class, f File, name Name, in conte
 func (s *Segment) pour(ctx context.Context, c Class, f File, r io.Reader, size int64, see func(data []byte, at int64), seen func([]byte)) error {
 	chunk := chunkOf(f)
 	lender, lends := r.(memory.Lender)
+	if lends && c != Interactive && !f.InMemory() && s.Seeks() { // a piece that came a little at a time would cost a seek for each part
+		chunk = extentSize
+	}
 	overlap := !lends && size > chunk && !f.InMemory()
 	if !lends {
 		buffer := memory.Get(int(min(size, 2*chunk)))
@@ -184,7 +187,7 @@ func (s *Segment) pour(ctx context.Context, c Class, f File, r io.Reader, size i
 	written := make(chan error, 1) // holds an outcome whenever no write is under way
 	written <- nil
 	write := func(data []byte) {
-		written <- s.queue.do(ctx, c, func() error {
+		written <- s.queue.doLong(ctx, c, int64(len(data)), func() error {
 			_, err := f.Write(data)
 			seen(data)
 			return s.writeFailed(err)
