@@ -34,6 +34,8 @@ type Sealing struct {
 	Homes []Site        `json:"homes"`
 	Owner uint64        `json:"owner"`
 	Class segment.Class `json:"class"`
+	// Linked is set by SealAll. It says of each piece whether its home already has it under the owner's name.
+	Linked []bool `json:"linked"`
 }
 
 // Sealed is a stripe whose files are all durable.
@@ -54,6 +56,7 @@ type sealReply struct {
 // It keeps about one in hand on each node, but far fewer until the replies show that no jobs are running.
 func (s *Store) SealAll(ctx context.Context, orders []Sealing) ([]Sealed, []error) {
 	made, failures := make([]Sealed, len(orders)), make([]error, len(orders))
+	orders = s.linkData(ctx, orders)
 	width := int64(min(len(s.Roster().Nodes)+1, 256))
 	turns := semaphore.NewWeighted(width)
 	var calm atomic.Bool
@@ -77,6 +80,32 @@ func (s *Store) SealAll(ctx context.Context, orders []Sealing) ([]Sealed, []erro
 	}
 	group.Wait()
 	return made, failures
+}
+
+// source returns the copy of a data role's piece that is on its home, or else the first.
+func (o Sealing) source(role int) Copy {
+	copies := o.Pieces[role].Copies
+	return copies[max(0, slices.IndexFunc(copies, func(c Copy) bool { return c.Site == o.Homes[role] }))]
+}
+
+// linkData returns the orders with Linked set. It links the pieces of all their stripes together, so that each disk syncs once.
+func (s *Store) linkData(ctx context.Context, orders []Sealing) []Sealing {
+	orders = slices.Clone(orders)
+	copies, linked := map[uint64][]Copy{}, map[uint64][]*bool{} // by owner
+	for i, o := range orders {
+		orders[i].Linked = make([]bool, len(o.Pieces))
+		for role, p := range o.Pieces {
+			if p.Size > 0 && role < len(o.Homes) && o.source(role).Site == o.Homes[role] {
+				copies[o.Owner], linked[o.Owner] = append(copies[o.Owner], o.source(role)), append(linked[o.Owner], &orders[i].Linked[role])
+			}
+		}
+	}
+	for owner := range copies {
+		for i, err := range s.Link(ctx, copies[owner], owner) {
+			*linked[owner][i] = err == nil
+		}
+	}
+	return orders
 }
 
 func (s *Store) seal(ctx context.Context, o Sealing) (reply sealReply, err error) {
@@ -137,7 +166,6 @@ func (s *Store) writeParity(ctx context.Context, o Sealing, st *Stripe, first, r
 
 // placeData gives each data role a file of the order's owner on its home, and returns the bytes that it had to copy.
 func (s *Store) placeData(ctx context.Context, o Sealing, st *Stripe) (copied int64, _ error) {
-	linked := make([]bool, st.K)
 	var placing errgroup.Group
 	for role, p := range o.Pieces {
 		placing.Go(func() (err error) {
@@ -146,9 +174,8 @@ func (s *Store) placeData(ctx context.Context, o Sealing, st *Stripe) (copied in
 				return err
 			}
 			home := o.Homes[role]
-			from := p.Copies[max(0, slices.IndexFunc(p.Copies, func(c Copy) bool { return c.Site == home }))]
-			st.Members[role] = Member{Copy: Copy{Site: home, File: from.File.As(o.Owner)}, Size: p.Size, Rows: true}
-			if linked[role] = from.Site == home && s.Link(ctx, []Copy{from}, o.Owner)[0] == nil; linked[role] {
+			st.Members[role] = Member{Copy: Copy{Site: home, File: o.source(role).File.As(o.Owner)}, Size: p.Size, Rows: true}
+			if o.Linked[role] {
 				return nil
 			}
 			return s.peers.Call(ctx, home.Node, restorePath, restoring{o.Class, p, st.Members[role].Copy}, nil)
@@ -156,7 +183,7 @@ func (s *Store) placeData(ctx context.Context, o Sealing, st *Stripe) (copied in
 	}
 	err := placing.Wait()
 	for role, p := range o.Pieces {
-		if !linked[role] {
+		if !o.Linked[role] {
 			copied += p.Size
 		}
 	}
