@@ -24,13 +24,15 @@ type decoding struct {
 	room   []byte // K windows
 	// failures has, by role, why the last read of a member failed.
 	failures []error
+	// last has, by role, what the last window was made from. The next prefers those members, which a spinning disk has read whole.
+	last [][]byte
 }
 
 // getSolved answers a request for such a range, a window at a time. Only the caller, who has the whole, can check it.
 func (s *Store) getSolved(ctx context.Context, r getRequest, w io.Writer) error {
 	st, window := r.Solved.Stripe, min(r.To-r.From, codeWindow)
 	return s.windowRoom.With(ctx, int64(st.K+1)*window, func(room []byte) error {
-		d := decoding{s, r.Class, st, r.Solved.Role, room[window:], make([]error, len(st.Members))}
+		d := decoding{s, r.Class, st, r.Solved.Role, room[window:], make([]error, len(st.Members)), make([][]byte, len(st.Members))}
 		for from := r.From; from < r.To; from += window {
 			made := room[:min(window, r.To-from)]
 			err := d.solve(ctx, from, made, r.Without)
@@ -82,6 +84,8 @@ func (d *decoding) sources(ctx context.Context, without []int) (near, far chan i
 			ranks[role] = rankLocal
 		} else if d.failures[role] != nil {
 			ranks[role] = max(ranks[role], rankUnsound+1)
+		} else if d.last[role] != nil && ranks[role] < rankUnsound {
+			ranks[role] = rankLocal
 		}
 	}
 	roles := rand.Perm(n)
@@ -129,6 +133,7 @@ func (d *decoding) gather(ctx context.Context, from int64, size int, without []i
 		})
 	}
 	readers.Wait()
+	d.last = shards
 	if read := len(slices.DeleteFunc(slices.Clone(shards), func(shard []byte) bool { return shard == nil })); read < d.stripe.K {
 		return nil, d.tooFew(read)
 	}
