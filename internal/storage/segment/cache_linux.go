@@ -35,16 +35,19 @@ func (f *file) Cached(from, to int64) bool {
 	return cached
 }
 
-func (f *file) Cache(from, to int64) (read int64, _ error) {
-	read, f.plain = f.absent(from, to), true
-	for at := from; at < to; at += adviceStep {
-		_ = unix.Fadvise(f.fd, at, min(adviceStep, to-at), unix.FADV_WILLNEED) // only advice
+func (f *file) Cache(spans ...Span) (read int64, _ error) {
+	f.plain = true
+	var ends []int64
+	for _, span := range spans {
+		read += f.absent(span.From, span.To)
+		for at := span.From; at < span.To; at += adviceStep {
+			ends = append(ends, min(at+adviceStep, span.To))
+			_ = unix.Fadvise(f.fd, at, min(adviceStep, span.To-at), unix.FADV_WILLNEED) // only advice
+		}
 	}
 	var last [1]byte
-	for at := from; at < to; at += adviceStep {
-		if _, err := f.ReadAt(last[:], min(at+adviceStep, to)-1); errors.Is(err, io.EOF) { // an old file's trailer is shorter
-			break
-		} else if err != nil {
+	for _, end := range ends {
+		if _, err := f.ReadAt(last[:], end-1); err != nil && !errors.Is(err, io.EOF) { // an old file's trailer is shorter
 			return read, err
 		}
 	}

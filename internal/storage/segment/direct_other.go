@@ -14,4 +14,4 @@ func (file) Uncache() {}
 
 func (file) Cached(_, _ int64) bool { return false }
 
-func (file) Cache(_, _ int64) (int64, error) { return 0, nil }
+func (file) Cache(...Span) (int64, error) { return 0, nil }

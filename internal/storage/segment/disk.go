@@ -43,8 +43,8 @@ type File interface {
 	Uncache()
 	// Cached reports whether the page cache has all the bytes [from, to). If so, later reads go through it.
 	Cached(from, to int64) bool
-	// Cache brings those into the page cache in one pass, and returns how many it had to read. Later reads go through it.
-	Cache(from, to int64) (read int64, err error)
+	// Cache asks the device for some spans all at once, and returns how many bytes the page cache lacked. Later reads go through it.
+	Cache(spans ...Span) (read int64, err error)
 }
 
 // leastDirect is the least transfer that otherwise bypasses the page cache. Checksums

@@ -32,6 +32,12 @@ func (l layout) extent(at int64) Span {
 	return Span{last, l.storedSize()}
 }
 
+// sumsOf returns where the first checksums of some whole pages are.
+func (l layout) sumsOf(at, size int64) Span {
+	from := int64(l) + at/PageSize*sumSize
+	return Span{from, from + pages(size)*sumSize}
+}
+
 type extentKey struct {
 	file Name
 	from int64
@@ -100,7 +106,7 @@ var errShared = errors.New("another read was loading that extent")
 func (s *Segment) loadCached(ctx context.Context, c Class, r *reader, data []byte, at int64) (ok bool) {
 	size, extent := int64(len(data)), r.layout.extent(at)
 	key, length := extentKey{r.name, extent.From}, extent.To-extent.From
-	sums := int64(r.layout) + at/PageSize*sumSize
+	sums := r.layout.sumsOf(at, size)
 	defer s.extents.want(key, size)
 	cached := func() bool { return r.file.Cached(at, at+size) }
 	for tried := r.piecemeal || c == Interactive && r.wanted < extentSize/2; !cached(); {
@@ -114,7 +120,7 @@ func (s *Segment) loadCached(ctx context.Context, c Class, r *reader, data []byt
 	if c != Interactive {
 		priority.Yield(ctx)
 	}
-	return r.file.Cached(sums, sums+pages(size)*sumSize) && ctx.Err() == nil && r.verified(data, at) == nil
+	return r.file.Cached(sums.From, sums.To) && ctx.Err() == nil && r.verified(data, at) == nil
 }
 
 // loadExtent takes its turn as a long operation.
@@ -123,7 +129,7 @@ func (s *Segment) loadExtent(ctx context.Context, c Class, r *reader, extent Spa
 		s.reads.begun.Add(1)
 		defer s.reads.ended.Add(1)
 		began := monotonic.Now()
-		read, err := r.file.Cache(extent.From, extent.To)
+		read, err := r.file.Cache(extent)
 		if err == nil && read >= leastDirect {
 			s.timeRead(began, read)
 		}

@@ -100,10 +100,10 @@ func TestASmallReadWaitsForOneLongReadAtMost(t *testing.T) {
 		synctest.Wait()
 		began := time.Now()
 		readBack(t, s, segment.Interactive, names[0], data, 0, 100)
-		if took := time.Since(began); took > 4*step { // its page and its checksum each wait for one
+		if took := time.Since(began); took > 2*step { // its own read takes as long here
 			t.Errorf("it took %v", took)
 		}
-		if f, _ := disk.Open(names[0].String()); f.Cached(0, 1) {
+		if f, _ := disk.Open(names[0].String()); f.Cached(0, 2<<20) {
 			t.Error("it loaded a whole piece")
 		}
 		tasks.Wait()
@@ -117,7 +117,7 @@ func TestAPageCacheThatIsTooSmallDoesNotMultiplyReads(t *testing.T) {
 		name := pieces(t, s, 1, data)[0]
 		for at := int64(0); at < 4<<20; at += 32 << 10 {
 			readBack(t, s, segment.Job, name, data, at, at+32<<10)
-			if f, _ := disk.Open(name.String()); f.Cached(0, 1) {
+			if f, _ := disk.Open(name.String()); f.Cached(0, 4<<20) {
 				loads++
 			}
 			disk.Evict()

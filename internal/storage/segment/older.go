@@ -209,9 +209,9 @@ func (f olderFile) Cached(from, to int64) bool {
 	return cached > 0
 }
 
-func (f olderFile) Cache(from, to int64) (int64, error) {
+func (f olderFile) Cache(spans ...Span) (int64, error) {
 	read, err := f.do(func() (int, error) {
-		read, err := f.File.Cache(from, to)
+		read, err := f.File.Cache(spans...)
 		return int(read), err
 	})
 	return int64(read), err

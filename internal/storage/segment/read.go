@@ -51,7 +51,7 @@ type reader struct {
 
 	wanted    int64 // bytes, in all its spans
 	placed    bool  // it has read from the device, so the next read may need no seek
-	piecemeal bool  // an extent could not be loaded
+	piecemeal bool  // the page cache could not be filled
 	rereading bool
 }
 
@@ -133,6 +133,10 @@ func (s *Segment) load(ctx context.Context, c Class, r *reader, data []byte, at 
 	return s.queue.do(ctx, c, func() error {
 		s.reads.begun.Add(1)
 		defer s.reads.ended.Add(1)
+		if size := int64(len(data)); seeks && !r.piecemeal { // or the pages and their checksums would each wait for an extent
+			_, err := r.file.Cache(Span{at, at + size}, r.layout.sumsOf(at, size))
+			r.piecemeal = err != nil
+		}
 		began := monotonic.Now()
 		err := r.verified(data, at)
 		if !seeks && !r.placed && err == nil && len(data) >= leastDirect {

@@ -236,6 +236,9 @@ func (f *file) Cached(from, to int64) bool {
 	return slices.ContainsFunc(f.cached, func(s segment.Span) bool { return s.From <= from && to <= s.To })
 }
 
-func (f *file) Cache(from, to int64) (read int64, err error) {
-	return to - from, f.disk.do("read", func() error { f.cached = append(f.cached, segment.Span{From: from, To: to}); return nil })
+func (f *file) Cache(spans ...segment.Span) (read int64, err error) {
+	for _, span := range spans {
+		read += span.To - span.From
+	}
+	return read, f.disk.do("read", func() error { f.cached = append(f.cached, spans...); return nil })
 }
