@@ -63,6 +63,8 @@ type Stage struct {
 	// Reach is the length of the axis, centred on a task, over which the bytes that
 	// it fetches from Along stages are spread: the sweep, over the signal's length.
 	Reach float64 `json:"reach,omitempty"`
+	// Overlap is the part of what a task fetches that the task before it fetches too, as Shared parts.
+	Overlap float64 `json:"overlap,omitempty"`
 	// Window is the length of the axis over which a node holds the stage's tiles, if they are freed as
 	// the job goes on. It is 0 if they last until the end. Only MeasuredStages sets it.
 	Window float64 `json:"-"`
@@ -90,6 +92,11 @@ func (s *Stage) SentCopies() int64 {
 		return 0
 	}
 	return s.StoreBytes
+}
+
+// FetchedOnce returns FetchBytes without the overlaps that nodes fetch only once, if each has so many tasks in a row.
+func (s *Stage) FetchedOnce(row float64) float64 {
+	return float64(s.FetchBytes) * (1 - s.Overlap*(1-1/max(1, row)))
 }
 
 // Copies returns how many times the stage does each of the program's tasks.
@@ -130,6 +137,9 @@ type Part struct {
 	Task
 	Tile          int
 	Offset, Bytes int
+	// Shared says that one other task, beside this one along the signal, asks for the very same part.
+	// If they run on one node, it crosses the wire only once. Bytes must not be Rest.
+	Shared bool
 }
 
 // Within returns the bounds of the part in a tile of some size, and whether it fits.

@@ -63,29 +63,49 @@ func (t *task) Fetch(ctx context.Context, parts []flow.Part) ([][]byte, error) {
 }
 
 // fetch gets parts from their holders.
-func (t *task) fetch(ctx context.Context, parts []flow.Part) (data [][]byte, _ error) {
+func (t *task) fetch(ctx context.Context, parts []flow.Part) ([][]byte, error) {
 	holders, err := t.holdersOf(ctx, parts)
 	if err != nil {
 		return nil, err
 	}
-	self, stage := t.worker.Peers.Self(), &t.run.stages[t.order.Task.Stage]
-	fetch := func() error {
-		tiles, err := t.run.fetcher.Fetch(ctx, tile.Fetch{
-			Parts: parts, Holders: holders, Bytes: stage.FetchBytes / int64(stage.Tasks),
-			Slow: func(holder int) { // nothing rests on a complaint
-				go func() { _ = t.callDriver(ctx, ComplainPath, Complaint{t.run.Job, self, t.order.Task, holder}, nil) }()
-			},
-		})
-		if err == nil {
-			data, t.release = tiles.Data, append(t.release, tiles.Release)
-			t.wire.Add(tiles.Wire)
-		}
-		return err
-	}
+	self, data := t.worker.Peers.Self(), make([][]byte, len(parts))
+	fetch := func(wanted func(i int) bool) error { return t.fetchSome(ctx, parts, holders, data, wanted) }
 	if slices.ContainsFunc(holders, func(holder int) bool { return holder != self }) {
-		err = t.transfer(ctx, fetching, fetch)
+		err = t.transfer(ctx, fetching, func() error {
+			return t.fetchOnce(ctx, parts, func(i int) bool { return holders[i] != self }, data, fetch)
+		})
 	} else if err = t.takeCore(ctx); err == nil {
-		err = fetch()
+		err = fetch(func(int) bool { return true })
 	}
 	return data, err
+}
+
+// fetchSome sets the data of the parts that are wanted.
+func (t *task) fetchSome(ctx context.Context, parts []flow.Part, holders []int, data [][]byte, wanted func(i int) bool) error {
+	stage := &t.run.stages[t.order.Task.Stage]
+	request := tile.Fetch{
+		Parts: make([]flow.Part, 0, len(parts)), Holders: make([]int, 0, len(parts)), Bytes: stage.FetchBytes / int64(stage.Tasks),
+		Slow: func(holder int) { // nothing rests on a complaint
+			go func() {
+				_ = t.callDriver(ctx, ComplainPath, Complaint{t.run.Job, t.worker.Peers.Self(), t.order.Task, holder}, nil)
+			}()
+		},
+	}
+	for i, part := range parts {
+		if wanted(i) {
+			request.Parts, request.Holders = append(request.Parts, part), append(request.Holders, holders[i])
+		}
+	}
+	tiles, err := t.run.fetcher.Fetch(ctx, request)
+	if err != nil {
+		return err
+	}
+	t.release = append(t.release, tiles.Release)
+	t.wire.Add(tiles.Wire)
+	for i, rest := 0, tiles.Data; len(rest) > 0; i++ {
+		if wanted(i) {
+			data[i], rest = rest[0], rest[1:]
+		}
+	}
+	return nil
 }

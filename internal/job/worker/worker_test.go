@@ -24,13 +24,16 @@ var (
 
 // spell has two tasks that each keep a word, and one that joins their middles in its proof.
 // The second task of its last stage panics.
-type spell struct{ flow.Program }
+type spell struct {
+	flow.Program
+	shared bool // the first word
+}
 
 func (spell) Needs(t flow.Task) []flow.Need { return []flow.Need{words}[:t.Stage] }
 
 func (spell) Reads(flow.Task) []flow.Read { return nil }
 
-func (spell) Run(ctx context.Context, t flow.Task, env flow.Env) (flow.Proof, error) {
+func (s spell) Run(ctx context.Context, t flow.Task, env flow.Env) (flow.Proof, error) {
 	switch {
 	case t.Stage == 0:
 		copy(env.Keep([]int{5})[0], []string{"(chi)", "(rps)"}[t.Index])
@@ -38,7 +41,7 @@ func (spell) Run(ctx context.Context, t flow.Task, env flow.Env) (flow.Proof, er
 	case t.Index == 1:
 		panic("a bug")
 	}
-	parts, err := env.Fetch(ctx, []flow.Part{{Offset: 1, Bytes: 3}, {Task: flow.Task{Index: 1}, Offset: 1, Bytes: 2}})
+	parts, err := env.Fetch(ctx, []flow.Part{{Offset: 1, Bytes: 3, Shared: s.shared}, {Task: flow.Task{Index: 1}, Offset: 1, Bytes: 2}})
 	if err != nil {
 		return nil, err
 	}

@@ -187,6 +187,9 @@ func (c *cut) outline() []flow.Stage {
 	overlap := (c.head+c.tail)/c.step/series*9/8 + 2*bank.Ringing + windowFrames + fft.Lanes
 	fetched := streams * results * segments * c.fetchedFrames(frames/(results*segments), overlap, granule)
 	voltages.FetchBytes += fetched / granule * granuleBytes
+	if overlap+granule <= c.rounds*c.hop { // or else a granule is in more than two tasks, and is not Shared
+		voltages.Overlap = float64(streams*results*(segments-1)*(series-1)*(overlap+granule)) / float64(fetched)
+	}
 	voltages.Seconds += float64(fetched) * packSeconds
 
 	splits, covered := int64(c.splits), int64(c.splits)*c.splitFrames*c.step

@@ -152,7 +152,8 @@ func (t *joinTask) askForSeries(parts []flow.Part) []flow.Part {
 		for pol := 0; pol < t.part.streams && plan != nil; pol++ {
 			f := &fetched{checks: t.checks, stream: t.part.stream + pol, runs: make([][]stretch, t.series())}
 			ask := func(sub subband) {
-				parts = f.ask(t.cut, parts, t.part.group, sub.series, sub.first, sub.first+t.framesFor(sub, t.part.Box(r)))
+				box := t.part.Box(r)
+				parts = f.ask(t.cut, parts, t.part.group, sub, fft.CeilDiv(box.Len(), t.step), box.From > 0, box.To < t.Results[r].Samples)
 			}
 			ask(plan[t.series()])
 			for _, sub := range plan[:t.series()] {

@@ -112,17 +112,32 @@ type stretch struct {
 	sealed       []byte
 }
 
-// ask adds the parts that hold some frames of a series. Their bytes must then be given to take.
-func (f *fetched) ask(c *cut, parts []flow.Part, g *group, series int, from, to int64) []flow.Part {
+// ask adds the parts that hold the frames of a sub-band, from which a task makes so many. Their bytes must then be given to take.
+// The granules at each end are parts of their own, if the task beside this one needs them too.
+func (f *fetched) ask(c *cut, parts []flow.Part, g *group, sub subband, made int64, before, after bool) []flow.Part {
+	shared := func(first int64) (from, to int64) {
+		return floorTo(first, granule), ceilTo(first+ceilTo(sub.overlap, fft.Lanes), granule)
+	}
+	start, body := shared(sub.first)
+	tail, end := shared(sub.first + ceilTo(made, fft.Lanes))
+	apart := body <= tail
+	if !before || !apart {
+		body = start
+	}
+	if !after || !apart {
+		tail = end
+	}
 	origin := c.splitOrigin(g)
-	for from, to = floorTo(from, granule), ceilTo(to, granule); from < to; {
-		task, at := (from-origin)/c.splitFrames, (from-origin)%c.splitFrames
-		n := min(to-from, c.splitFrames-at)
-		parts = append(parts, flow.Part{
-			Task: flow.Task{Stage: splitStage, Index: g.channel*c.splits + int(task)}, Tile: f.stream % c.Input.NPol,
-			Offset: series*c.seriesBytes() + int(at/granule)*granuleBytes, Bytes: int(n/granule) * granuleBytes,
-		})
-		f.runs[series], from = append(f.runs[series], stretch{from: from, frames: n}), from+n
+	for i, bounds := range [...][2]int64{{start, body}, {body, tail}, {tail, end}} {
+		for from, to := bounds[0], bounds[1]; from < to; {
+			task, at := (from-origin)/c.splitFrames, (from-origin)%c.splitFrames
+			n := min(to-from, c.splitFrames-at)
+			parts = append(parts, flow.Part{
+				Task: flow.Task{Stage: splitStage, Index: g.channel*c.splits + int(task)}, Tile: f.stream % c.Input.NPol,
+				Offset: sub.series*c.seriesBytes() + int(at/granule)*granuleBytes, Bytes: int(n/granule) * granuleBytes, Shared: i != 1,
+			})
+			f.runs[sub.series], from = append(f.runs[sub.series], stretch{from: from, frames: n}), from+n
+		}
 	}
 	return parts
 }

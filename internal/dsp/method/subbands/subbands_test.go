@@ -8,6 +8,7 @@ import (
 	"math/cmplx"
 	"math/rand/v2"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
@@ -353,5 +354,26 @@ func TestStagesDeclareWhatTheyMove(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestNeighboursShareAllThatTheyBothFetch(t *testing.T) {
+	in := record(band(1<<21, 1, 1, signal.ComplexInt8), 0, 0)
+	shape := flow.Shape{Tasks: 16, TaskMemory: 1 << 30, Stored: [][]signal.Box{in.Boxes(1 << 17)}}
+	p := force(t, sweeping(t, recipe.Args{Edges: recipe.Pad}, in.Meta, 1<<19), shape, layout{1, 64, 2048, true, 0})
+	var mu sync.Mutex
+	seen, once := map[flow.Part]bool{}, 0
+	_, err := run(p, in, flowtest.Tamper{Fetched: func(_ flow.Task, parts []flow.Part, _ [][]byte) {
+		mu.Lock()
+		defer mu.Unlock()
+		for _, part := range parts {
+			if part.Stage == splitStage && !(part.Shared && seen[part]) {
+				seen[part], once = true, once+part.Bytes
+			}
+		}
+	}})
+	joins := &p.stages[p.voltageStage]
+	if said := joins.FetchedOnce(float64(joins.Tasks)); err != nil || math.Abs(float64(once)/said-1) > 0.05 || float64(once) > 0.85*float64(joins.FetchBytes) {
+		t.Errorf("one node would fetch %d bytes of %d, and said %.0f: %v", once, joins.FetchBytes, said, err)
 	}
 }
