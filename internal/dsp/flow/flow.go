@@ -249,6 +249,8 @@ type Shape struct {
 	Run int `json:"run,omitempty"`
 	// PairedRuns is the number of those runs, if each has its second copies on one node too, and otherwise 0.
 	PairedRuns int `json:"paired_runs,omitempty"`
+	// Holders is how many nodes store the signal, and so share the work of serving its reads. 0 leaves that out.
+	Holders int `json:"holders,omitempty"`
 	// Layout counts those boxes once a plan is fixed, and 0 before. A move can
 	// split them, and nodes that saw different ones would cut different tasks.
 	Layout int `json:"layout,omitempty"`

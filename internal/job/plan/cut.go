@@ -64,7 +64,7 @@ func (s *Planner) build(w way, tasks int) (c cut) {
 	}
 	memories := []float64{usual, max(usual, s.budget/2/s.mostCores), s.budget / 2, s.budget / 2}
 	for i, memory := range memories {
-		c.shape = flow.Shape{Tasks: tasks, TaskMemory: int64(memory), Frugal: i == len(memories)-1, Seed: s.request.Seed, Relay: w.relay, Run: s.input.run(), PairedRuns: s.input.pairedRuns()}
+		c.shape = flow.Shape{Tasks: tasks, TaskMemory: int64(memory), Frugal: i == len(memories)-1, Seed: s.request.Seed, Relay: w.relay, Run: s.input.run(), PairedRuns: s.input.pairedRuns(), Holders: len(s.input.holders)}
 		if c.stages, c.err = s.request.Stages(w.method.Name, c.shape); c.err == nil {
 			break
 		}

@@ -26,6 +26,7 @@ const (
 	tileSeconds    = 0.4e-9 // for each byte of series that is fetched
 	wireSeconds    = 5e-9   // more for each byte of a tile that crosses the wire
 	requestSeconds = 100e-6 // for each stored box touched
+	sliverSeconds  = 200e-6 // and for its holder, if that is touched in only some streams
 	taskSeconds    = 1e-3
 	stageSeconds   = 3e-3
 	tasksPerCore   = 2 // the fewest that a Shape asks for
@@ -140,6 +141,15 @@ func (c *cut) chooseFactor() {
 	}
 }
 
+// slivers returns how many reads of a stored box it takes to read the input once, a group at a time.
+func (c *cut) slivers() float64 {
+	if c.stored == nil {
+		return float64(c.pieces * len(c.groups))
+	}
+	usual := c.stored[len(c.stored)/2]
+	return float64(len(c.Shape.Stored[0])) * float64(fft.CeilDiv(int64(usual.Streams), c.streams()))
+}
+
 // seconds estimates the job's time. A stage takes its work spread over the cores,
 // and then the last task runs alone.
 func (c *cut) seconds() (seconds float64) {
@@ -152,7 +162,10 @@ func (c *cut) seconds() (seconds float64) {
 		case i == edgeStage:
 			work += wireSeconds*float64(s.FetchBytes+s.KeepBytes) + requestSeconds/4*tasks*float64(c.pieces)
 		default:
-			boxes := tasks + float64(c.pieces)*float64(len(c.groups))*float64(s.ReadBytes)/float64(c.inputBytes())
+			boxes := tasks + c.slivers()*float64(s.ReadBytes)/float64(c.inputBytes())
+			if c.Input.NChan > 1 && c.Holders > 0 && s.ReadBytes > 0 { // however many cores there are, the holders must serve every sliver
+				seconds += (sliverSeconds*boxes + byteSeconds*float64(s.ReadBytes)) / float64(c.Holders)
+			}
 			// Of the series in a node's stretch, about a quarter of the sweep's worth leave it.
 			sent := min(1, s.Reach*float64(c.Tasks)/tasksPerNode/4)
 			work += byteSeconds*float64(s.ReadBytes) + (tileSeconds+sent*wireSeconds)*float64(s.FetchBytes) + requestSeconds*boxes
