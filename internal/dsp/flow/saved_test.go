@@ -23,7 +23,7 @@ func FuzzAPartOfASavedFileLiesWithinIt(f *testing.F) {
 			copy(dst, data[offset:])
 			return nil
 		}
-		e, err := r.locate(t.Context(), Part{Task{Index: task}, tile, offset, bytes})
+		e, err := r.locate(t.Context(), Part{Task{Index: task}, tile, offset, bytes, false})
 		if err == nil && (e.offset < 0 || e.bytes < 0 || e.bytes > len(data)-e.offset) {
 			t.Errorf("%+v is outside a file of %d bytes", e, len(data))
 		}
