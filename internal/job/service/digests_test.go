@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"sync/atomic"
@@ -66,5 +67,41 @@ func TestOnlyJobsOnTheSameSamplesShareAnEdgeSeries(t *testing.T) {
 		if c.record("odd"); !decimates(1) {
 			t.Error("a job on other samples of the same name did not decimate")
 		}
+	})
+}
+
+func TestARecordingsFirstJobUsesTheDigestsOfItsIngest(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		c := newCluster(t, 2, 1<<30)
+		var decimated atomic.Int32
+		c.on(worker.RunPath, func(_ int, w http.ResponseWriter, r *http.Request, next http.Handler) {
+			body, _ := io.ReadAll(r.Body)
+			var order worker.Order
+			if json.Unmarshal(body, &order) == nil && order.Task.Stage == 0 {
+				decimated.Add(1)
+			}
+			r.Body = io.NopCloser(bytes.NewReader(body))
+			next.ServeHTTP(w, r)
+		})
+		c.input.Meta.Samples = 1<<22 + 3
+		c.input.Data = make([]byte, 2*c.input.Meta.Samples)
+		_, _ = rand.NewChaCha8([32]byte{}).Read(c.input.Data) // it never fails
+		c.record("fresh")
+		request := c.request()
+		request.Input, request.Method, request.Edges, request.DMs = "fresh", "subbands", "wrap", []float64{2000}
+		job, err := c.nodes[0].Submit(t.Context(), alice, request)
+		c.must(err)
+		// The last batch is too short to have a digest.
+		if job = c.wait(0, job.ID); job.State != api.Done || job.Stages[0].Tasks < 4 || decimated.Load() > 1 {
+			t.Fatalf("%d tasks decimated: %+v", decimated.Load(), job)
+		}
+		out, err := c.nodes[0].Store.Open(t.Context(), "out")
+		c.must(err)
+		defer out.Close()
+		recipe, err := recipe.Resolve(request.Args, c.input.Meta, nil)
+		c.must(err)
+		report, err := reference.Verify(t.Context(), recipe, 0, c.input.Read, nil, out.Read)
+		c.must(err)
+		c.must(report.Err())
 	})
 }

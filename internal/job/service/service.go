@@ -104,6 +104,7 @@ func New(c Config) *Service {
 	s.worker = worker.New(worker.Config{
 		Peers: c.Peers, Store: c.Store, Monitor: c.Monitor, Memory: c.Memory, SpillDirs: c.SpillDirs, Scratch: c.Scratch, Current: s.current,
 	})
+	c.Store.Saved = s.worker.Ingested
 	return s
 }
 

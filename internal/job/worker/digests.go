@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"strings"
 	"sync"
@@ -13,7 +14,9 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/method/subbands"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 )
 
@@ -22,6 +25,8 @@ const (
 	digestShare = 64
 	// digestOverhead is about what one takes beside its data and the name of its rows.
 	digestOverhead = 256
+	// digestLasts is how long one is kept unused. A night's recordings may wait for days.
+	digestLasts = 7 * 24 * time.Hour
 )
 
 // digests is a node's memory for flow.Memo. Only a task that may read the rows can name their digest.
@@ -79,11 +84,11 @@ func (c *digests) put(key digestKey, data []byte, now time.Time) {
 	}
 }
 
-// expire forgets those that have gone unused for as long as cached rows last.
+// expire forgets those that have gone unused for digestLasts.
 func (c *digests) expire(now time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for e := c.order.Front(); e != nil && now.Sub(e.Value.(*digest).used) > replica.CacheLasts; e = c.order.Front() {
+	for e := c.order.Front(); e != nil && now.Sub(e.Value.(*digest).used) > digestLasts; e = c.order.Front() {
 		c.remove(e)
 	}
 }
@@ -94,15 +99,30 @@ func (c *digests) remove(e *list.Element) {
 	c.bytes -= d.size()
 }
 
-// nameRows describes all that decides what a read gives. Invariant: reads with the same name give the same samples,
-// since a file's name is never used for other bytes.
-func (p *Problem) nameRows(read flow.Read) string {
+// nameRows describes all that decides what a read of a version's pieces gives. Invariant: reads with the same name give
+// the same samples, since a file's name is never used for other bytes.
+func nameRows(ref signal.Ref, coding signal.Coding, box signal.Box, pieces iter.Seq2[*replica.Piece, int64]) string {
 	var name strings.Builder
-	fmt.Fprintf(&name, "%s %#v %#v", p.Inputs[read.Input].Ref(), p.Inputs[read.Input].Coding, read.Box)
-	for piece := range p.overlaps(read) {
-		fmt.Fprintf(&name, " %#v %x %#v %#v", piece.Copies[0].File, piece.Sum, piece.Box, piece.Gaps)
+	fmt.Fprint(&name, ref, coding, box)
+	for piece := range pieces {
+		file := piece.Copies[0].File
+		if len(piece.Spare) > 0 { // which is what it was called before it was sealed
+			file = piece.Spare[0].File
+		}
+		fmt.Fprint(&name, file, piece.Sum, piece.Box)
 	}
 	return name.String()
+}
+
+// Ingested remembers the digest of a piece that has just been saved, so that the recording's first job need not read it for that.
+func (w *Worker) Ingested(ref signal.Ref, coding signal.Coding, piece *replica.Piece, rows []byte) {
+	if len(piece.Gaps) > 0 || !slices.ContainsFunc(piece.Copies, func(c replica.Copy) bool { return c.Node == w.Peers.Self() }) {
+		return
+	}
+	if kind, data := subbands.Digest(coding, piece.Box, rows); data != nil {
+		name := nameRows(ref, coding, piece.Box, func(yield func(*replica.Piece, int64) bool) { yield(piece, 0) })
+		w.digests.put(digestKey{name, kind}, data, monotonic.Now())
+	}
 }
 
 // recall finishes those of a new run's tasks whose digests this node has, so that the driver never orders them.
@@ -126,24 +146,24 @@ func (w *Worker) recall(ctx context.Context, r *run) {
 var errNoDigest = errors.New("the node has no digest of these rows")
 
 // Digest implements flow.Memo. A task that was ordered always computes, since its time is taken to show its node's speed.
-func (t *task) Digest(rows flow.Read, kind any, parts [][]byte, compute func() error) error {
-	if t.run.problem.Listed[rows.Input].Scale > 1 { // only a sample of the pieces is known
+func (t *task) Digest(rows []flow.Read, kind any, digests [][]byte, compute func() error) error {
+	p := t.run.problem
+	if p.Listed[rows[0].Input].Scale > 1 { // only a sample of the pieces is known
 		return compute()
 	}
-	key := digestKey{t.run.problem.nameRows(rows), kind}
-	if t.recalling {
-		data := t.worker.digests.get(key, monotonic.Now())
-		if data == nil {
+	if !t.recalling {
+		if err := compute(); err != nil {
+			return err
+		}
+	}
+	for i, read := range rows {
+		input := p.Inputs[read.Input]
+		key := digestKey{nameRows(input.Ref(), input.Coding, read.Box, p.overlaps(read)), kind}
+		if !t.recalling {
+			t.worker.digests.put(key, slices.Clone(digests[i]), monotonic.Now())
+		} else if copy(digests[i], t.worker.digests.get(key, monotonic.Now())) < len(digests[i]) {
 			return errNoDigest
 		}
-		for _, part := range parts {
-			data = data[copy(part, data):]
-		}
-		return nil
 	}
-	if err := compute(); err != nil {
-		return err
-	}
-	t.worker.digests.put(key, slices.Concat(parts...), monotonic.Now())
 	return nil
 }

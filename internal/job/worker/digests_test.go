@@ -4,8 +4,6 @@ import (
 	"container/list"
 	"testing"
 	"time"
-
-	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 )
 
 func TestDigestsAreBoundedCheckedAndForgotten(t *testing.T) {
@@ -25,7 +23,7 @@ func TestDigestsAreBoundedCheckedAndForgotten(t *testing.T) {
 	if c.get(digestKey{kind: 2}, now)[17] ^= 1; has(2) {
 		t.Error("it gave a damaged one")
 	}
-	now = now.Add(replica.CacheLasts)
+	now = now.Add(digestLasts)
 	has(3)
 	if c.expire(now.Add(time.Second)); !has(3) || c.bytes != size+digestOverhead {
 		t.Errorf("%d bytes are left, where one digest was lately used", c.bytes)

@@ -107,6 +107,9 @@ func (in *Ingester) PutBatch(ctx context.Context, caller api.Caller, b api.Batch
 			err = s.UntilCommitted(ctx, func() error { return in.save(ctx, caller, batch) })
 			in.finish(ctx, b.Ref, batch.draft)
 		}
+		for i := 0; batch.draft.committed && in.Saved != nil && state.Kind == signal.Voltage && i < len(batch.pieces); i++ {
+			in.Saved(b.Ref, state.Coding, &batch.pieces[i], batch.rows(batch.pieces[i]))
+		}
 		if !batch.draft.committed { // so no disk has checked it, and a changed bit may be why it was refused
 			err = cmp.Or(batch.intact(), err)
 		}

@@ -29,6 +29,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/holding"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/read"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -38,6 +39,8 @@ type Ingester struct {
 	UpgradeDump func(context.Context, *dump.Head) error
 	// Cluster is this one's ID. Set it likewise.
 	Cluster string
+	// Saved, unless it is nil, is shown each piece of voltages that this node has just committed. Set it likewise.
+	Saved func(ref signal.Ref, coding signal.Coding, piece *replica.Piece, rows []byte)
 
 	versions *version.Store
 	reader   *read.Reader

@@ -139,6 +139,12 @@ func (c *cut) chooseFactor() {
 	for c.factor = 2 * c.step; c.Length/c.factor > c.longestEdge || float64(c.factor)*math.Sqrt2 < best && c.Length/c.factor > 1<<10; {
 		c.factor *= 2
 	}
+	// The nodes probably have the digests that serve any factor from digestFactor up, which spares a pass over the input.
+	price := func(factor int64) float64 { return edge/float64(factor) + ringing*float64(factor) }
+	if c.factor < digestFactor && c.stored != nil && worthDigesting(c.Shape.Stored[0][0].Len()/c.recorded) &&
+		price(digestFactor) < price(c.factor)+decimateSeconds+byteSeconds {
+		c.factor = digestFactor
+	}
 }
 
 // slivers returns how many reads of a stored box it takes to read the input once, a group at a time.

@@ -116,7 +116,7 @@ func (c *cut) splitMemory() int64 {
 
 // sliverBytes returns the size of some streams' edge series, in so many rows of pieces.
 func (c *cut) sliverBytes(streams, rows int64) int64 {
-	return 8 * (streams*fft.CeilDiv(c.Input.Samples, c.recorded*c.factor) + rows*(fft.Taps+2))
+	return 8 * (streams*fft.CeilDiv(c.Input.Samples, c.recorded*c.factor) + rows*(fft.Taps+2+early*min(1, c.factor/(2*digestFactor))))
 }
 
 // decimateAhead returns the room for a piece whose rows come from other nodes, all at once.
@@ -128,8 +128,11 @@ func (c *cut) decimateAhead() int64 {
 }
 
 func (c *cut) decimateMemory() int64 {
-	memory := 8*(c.largestPiece/(c.recorded*c.factor)+int64(c.Input.Streams())*(fft.Taps+3)) + c.decimateAhead()
-	return memory + int64(c.bands())*proof.SealBytes + c.decimateBytes() + 8*c.decimateWork()
+	series := func(factor, boxes int64) int64 {
+		return 8 * (c.largestPiece/(c.recorded*factor) + boxes*int64(c.Input.Streams())*2*fft.Taps)
+	}
+	memory := series(c.factor, 1) + series(min(c.factor, digestFactor), mostBoxes) + c.decimateAhead()
+	return memory + int64(c.bands())*proof.SealBytes + c.decimateBytes() + 8*c.decimateWork(c.decimateSamples())
 }
 
 func (c *cut) edgeMemory() int64 {

@@ -1,6 +1,7 @@
 package subbands
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -62,6 +63,9 @@ func newJob(recipe *recipe.Recipe, shape flow.Shape) *job {
 		!slices.ContainsFunc(shape.Stored[0], func(b signal.Box) bool { return b.Stride != 0 }) {
 		boxes := shape.Stored[0]
 		fit := int(2 * pieceSamples / max(1, int64(boxes[0].Streams)*boxes[len(boxes)/2].Len()))
+		if slices.ContainsFunc(boxes, func(b signal.Box) bool { return b.From%j.recorded != 0 }) {
+			fit = 1 // each box has its own digest, so a pair of real samples must not be read across two
+		}
 		j.stored = joinBoxes(boxes, shape.PairedRuns, min(fit, mostBoxes, mostBoxes*len(boxes)/j.Tasks))
 		j.pieces = len(j.stored)
 		for _, box := range j.stored {
@@ -105,6 +109,22 @@ func (j *job) piece(i int) signal.Box {
 	}
 	from := int64(i) * j.pieceLength()
 	return j.Input.Range(from, min(from+j.pieceLength(), j.Input.Samples))
+}
+
+// boxesOf returns the stored boxes that a piece joins, or else the piece.
+func (j *job) boxesOf(i int) (boxes []signal.Box) {
+	piece := j.piece(i)
+	if j.stored == nil || len(j.stored) == len(j.Shape.Stored[0]) {
+		return []signal.Box{piece}
+	}
+	all := j.Shape.Stored[0]
+	from, _ := slices.BinarySearchFunc(all, piece.From, func(b signal.Box, from int64) int { return cmp.Compare(b.From, from) })
+	for ; from < len(all) && all[from].From < piece.To; from++ {
+		if all[from].Stream == piece.Stream {
+			boxes = append(boxes, all[from])
+		}
+	}
+	return boxes
 }
 
 func (j *job) detected() bool { return j.Results[0].Detection != nil }

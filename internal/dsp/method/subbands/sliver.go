@@ -1,13 +1,10 @@
 package subbands
 
 import (
-	"context"
 	"math"
-	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/fft"
-	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/proof"
 )
 
@@ -71,28 +68,40 @@ func splineGain(f float64) float64 {
 
 // window returns that of one of the decimations.
 func (c *cut) window(step int) func(t float64) float64 {
-	if step < len(c.decimations())-1 {
+	if step == 0 && len(c.decimations()) > 1 {
 		return spline
 	}
 	return kaiser
 }
 
-// decimations returns the factors by which samples are thinned in turn. A large
-// one is done in two steps, so that the window for the first stays in the level-1 cache.
+// digestFactor is the most by which the vector kernels thin samples. Their series then takes 0.05% of 8-bit
+// samples' bytes, and a node remembers it as a digest, from which a job of any greater factor makes its own.
+const digestFactor = 512 * fft.Lanes
+
+// digested returns the cut whose edge series is this one's digests.
+func (c *cut) digested() *cut { return &cut{job: c.job, factor: min(c.factor, digestFactor)} }
+
+// decimations returns the factors by which samples are thinned in turn. The digest
+// is made in two steps, so that the window for the first stays in the level-1 cache.
 func (c *cut) decimations() []int64 {
-	const first = 512
-	if c.factor < first*fft.Lanes {
+	switch {
+	case c.factor < digestFactor:
 		return []int64{c.factor}
+	case c.factor == digestFactor:
+		return []int64{digestFactor / fft.Lanes, fft.Lanes}
 	}
-	return []int64{first, c.factor / first}
+	return []int64{digestFactor / fft.Lanes, fft.Lanes, c.factor / digestFactor}
 }
 
 // sliverGain returns the gain of those steps together.
 func (c *cut) sliverGain(f float64) float64 {
-	if steps := c.decimations(); len(steps) > 1 {
-		return kaiserGain(f) * splineGain(f/float64(steps[1]))
+	switch {
+	case c.factor < digestFactor:
+		return kaiserGain(f)
+	case c.factor == digestFactor:
+		return kaiserGain(f) * splineGain(f/fft.Lanes)
 	}
-	return kaiserGain(f)
+	return kaiserGain(f) * c.digested().sliverGain(f*digestFactor/float64(c.factor))
 }
 
 // decimated returns the samples of the edge series to which some recorded samples add.
@@ -105,7 +114,7 @@ func (c *cut) decimated(from, to int64) (first, n int64) {
 	return from, to - from
 }
 
-const sliverLead = early + 1
+const sliverLead = 2 * early
 
 // witnesses is the number of random frequencies at which samples and their series
 // can be compared. Damage to the series shows at nearly every frequency. Rounding
@@ -119,10 +128,11 @@ const witnesses = 4
 // The band of real samples has two edges, at zero and at half their rate. Taken in pairs, as the
 // parts of complex samples, they have both at zero, and the edge stage tells them apart.
 type sliver struct {
-	*cut
+	*cut      // as it is digested
 	pairs     signal.Coding
 	filters   []*fft.Decimator
 	witnesses [witnesses]witness
+	rest      interpolator // the weights from a digest to the edge series; nil if those are the same
 }
 
 // witness is a frequency in the sliver.
@@ -133,7 +143,11 @@ type witness struct {
 }
 
 func (c *cut) newSliver() *sliver {
-	s := &sliver{cut: c, pairs: signal.Coding{Bits: c.coding.Bits, Complex: true}}
+	s := &sliver{cut: c.digested(), pairs: signal.Coding{Bits: c.coding.Bits, Complex: true}}
+	if c.factor > digestFactor {
+		s.rest = newInterpolator(c.factor / digestFactor)
+	}
+	c = s.cut
 	edge := 2 - c.recorded // in half cycles a sample
 	for step, factor := range c.decimations() {
 		window := c.window(step)
@@ -187,16 +201,34 @@ func (s *sliver) decimate(work []complex64, src []byte, at int64) (first int64, 
 }
 
 // accumulate adds the series of the samples from time at on to sums, which begins with the series' sample first.
-func (s *sliver) accumulate(sums []complex64, first int64, work []complex64, src []byte, at int64) error {
-	for step := range slices.Chunk(src, decimateStep) {
-		from, series, err := s.decimate(work, step, at)
+// It takes them in steps that end at multiples of one, so the sums don't depend on how whole steps are dealt among calls.
+func (s *sliver) accumulate(sums []complex64, first int64, work []complex64, src []byte, at, step int64) error {
+	for len(src) > 0 {
+		n := min(int64(len(src)), s.pairs.Bytes(step-at%step))
+		from, series, err := s.decimate(work, src[:n], at)
 		if err != nil {
 			return err
 		}
 		addTo(sums[from-first:], series)
-		at += decimateStep / s.pairs.Bytes(1)
+		src, at = src[n:], at+step-at%step
 	}
 	return nil
+}
+
+// finish adds a digest's series, which begins with its sample at, to sums of the edge series, which begin with its sample first.
+func (s *sliver) finish(sums []complex64, first int64, digest []complex64, at int64) {
+	if s.rest == nil {
+		addTo(sums[at-first:], digest)
+		return
+	}
+	factor := int64(len(s.rest))
+	for i, x := range digest {
+		whole := floorTo(at+int64(i), factor)
+		to := sums[whole/factor-early-first:][:fft.Taps]
+		for tap, weight := range &s.rest[at+int64(i)-whole] {
+			to[tap] += complex(weight*real(x), weight*imag(x))
+		}
+	}
 }
 
 // gathering returns how much further than those of noise the two sums over some samples may differ. An offset or a carrier rounds
@@ -205,94 +237,6 @@ func (s *sliver) accumulate(sums []complex64, first int64, work []complex64, src
 func (c *cut) gathering(samples int64) float64 {
 	const share = 1.0 / 16 // of proof.Tolerance, by which one sample's term can be out
 	return max(1, share*math.Sqrt(float64(min(samples, fft.Taps*c.factor))))
-}
-
-// A decimate task reads a usual piece at once. It so waits for a core only once, and its reads fill the disks'
-// queues ahead of those of the splits, which are less urgent. It filters a little at a time, which is then still in cache for the check.
-const (
-	decimateRead = 32 << 20
-	decimateStep = 512 << 10
-)
-
-// decimateSamples returns how many recorded samples a decimate task reads at a time.
-func (c *cut) decimateSamples() int64 {
-	bytes := int64(decimateRead)
-	if !c.Input.Coding.IsPlain() || c.Zap != nil { // reading is then mostly arithmetic, whose results should stay in cache
-		bytes = decimateStep
-	}
-	return min(min(bytes, c.TaskMemory/4)/c.coding.Bytes(1), c.largestPiece)
-}
-
-// decimateBytes returns the room for them, with a zero at each end.
-func (c *cut) decimateBytes() int64 { return c.coding.Bytes(c.decimateSamples() + 2) }
-
-// decimateWork returns the size of the working space for the series of one step.
-func (c *cut) decimateWork() int64 {
-	return 2 * (min(decimateStep/c.coding.Bytes(1), c.decimateSamples())/c.decimations()[0] + 2*fft.Taps)
-}
-
-// readPairs reads a box. If that cuts a pair of real samples in two, it must have one stream,
-// and the missing half is zero.
-func (c *cut) readPairs(ctx context.Context, env flow.Env, box signal.Box, room []byte) ([]byte, error) {
-	before, size, after := c.coding.Bytes(box.From%c.recorded), c.coding.BoxBytes(box), c.coding.Bytes(box.To%c.recorded)
-	clear(room[:before])
-	clear(room[before+size:][:after])
-	return room[:before+size+after], env.Read(ctx, flow.Read{Box: box}, room[before:][:size])
-}
-
-// runDecimate keeps one tile for each band, with a row for each of its streams.
-func (p *program) runDecimate(ctx context.Context, task int, env flow.Env) error {
-	piece := p.piece(task)
-	_, n := p.decimated(piece.From, piece.To)
-	sizes := make([]int, p.bands())
-	for band := range sizes {
-		from, to := piece.SharedStreams(p.bandStreams(band))
-		sizes[band] = proof.SealBytes + 8*int(n)*(to-from)
-	}
-	tiles := env.Keep(sizes)
-	var rows [][]byte
-	for _, tile := range tiles {
-		clear(tile)
-		for row := range slices.Chunk(tile[proof.SealBytes:], 8*int(n)) {
-			rows = append(rows, row)
-		}
-	}
-	// No DM enters the series, so later jobs on the recording need not read it for them.
-	type edgeSeries struct{ factor, recorded int64 }
-	compute := func() error { return p.decimatePiece(ctx, env, piece, rows) }
-	if err := flow.Digest(env, flow.Read{Box: piece}, edgeSeries{p.factor, p.recorded}, rows, compute); err != nil {
-		return err
-	}
-	for band, tile := range tiles {
-		proof.Seal(tile, decimateStage, task, band)
-	}
-	return nil
-}
-
-// decimatePiece adds the series of each of a piece's streams to its row.
-func (p *program) decimatePiece(ctx context.Context, env flow.Env, piece signal.Box, rows [][]byte) error {
-	first, _ := p.decimated(piece.From, piece.To)
-	room, work := env.Scratch(int(p.decimateBytes())), scratch(env, p.decimateWork())
-	fits := p.decimateSamples()
-	for box := piece; box.Stream < piece.Stream+piece.Streams; box.Stream += box.Streams {
-		box.Streams = min(max(1, int(fits/piece.Len())), piece.Stream+piece.Streams-box.Stream)
-		if piece.From%p.recorded != 0 || piece.To%p.recorded != 0 {
-			box.Streams = 1
-		}
-		for from := box.From; from < box.To; from += fits {
-			run := box.Clip(from, from+fits)
-			samples, err := p.readPairs(ctx, env, run, room)
-			if err != nil {
-				return err
-			}
-			for i, size := 0, len(samples)/run.Streams; i < run.Streams; i++ {
-				if err := p.sliver().accumulate(signal.As[complex64](rows[run.Stream-piece.Stream+i]), first, work, samples[i*size:][:size], from/p.recorded); err != nil {
-					return err
-				}
-			}
-		}
-	}
-	return nil
 }
 
 func addTo(sums, terms []complex64) {
