@@ -92,7 +92,15 @@ const (
 )
 
 // Share returns the part of a frequency that a sub-band of Voltages carries. Neighbours' add up to 1.
-func Share(f float64) float64 { return ramp().at(min(max((Support-math.Abs(f))/taper, 0), 1)) }
+func Share(f float64) float64 {
+	switch x := (Support - math.Abs(f)) / taper; {
+	case x <= 0:
+		return 0
+	case x < 1:
+		return ramp().at(x)
+	}
+	return 1
+}
 
 // Weight returns what a series of Voltages must be filtered by for the join to undo the
 // split: its Share, over the gain of both.

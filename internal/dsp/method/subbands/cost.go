@@ -189,6 +189,11 @@ func (c *cut) outline() []flow.Stage {
 	// A series' own sweep is, on average, the band's over the number of series.
 	overlap := (c.head+c.tail)/c.step/series*9/8 + 2*bank.Ringing + windowFrames + fft.Lanes
 	fetched := streams * results * segments * c.fetchedFrames(frames/(results*segments), overlap, granule)
+	for end := range 2 { // padding takes a corner off the times and series that the joins need
+		if zeros := float64(c.padding[end].within); !c.lapped() && c.unsplit(end) > 0 {
+			fetched -= int64(float64(fetched) * min(0.5, zeros*zeros/2/float64(max(1, c.head+c.tail))/float64(c.span)))
+		}
+	}
 	voltages.FetchBytes += fetched / granule * granuleBytes
 	if overlap+granule <= c.rounds*c.hop { // or else a granule is in more than two tasks, and is not Shared
 		voltages.Overlap = float64(streams*results*(segments-1)*(series-1)*(overlap+granule)) / float64(fetched)
@@ -197,6 +202,9 @@ func (c *cut) outline() []flow.Stage {
 
 	splits, covered := int64(c.splits), int64(c.splits)*c.splitFrames*c.step
 	read := float64(splits*c.readSamples((c.splitFrames+windowFrames)*c.step)) * float64(c.Input.Samples) / float64(c.recorded*c.Length)
+	if !c.lapped() && c.unsplit(0)+c.unsplit(1) > 0 {
+		read = float64(c.Input.Samples + splits*c.recorded*windowFrames*c.step)
+	}
 	split := flow.Stage{
 		Name: "split", Tasks: len(c.groups) * c.splits, Along: true, Memory: c.splitMemory(),
 		ReadBytes: streams * c.Input.Coding.Bytes(int64(read)), KeepBytes: streams * splits * series * int64(c.seriesBytes()),
@@ -204,7 +212,7 @@ func (c *cut) outline() []flow.Stage {
 	}
 	voltages.Reach = min(1, float64(c.head+c.tail)/float64(covered)) / float64(len(c.groups))
 	if g := &c.groups[0]; len(c.groups) == 1 {
-		before := g.from - c.splitOrigin(g)*c.step
+		before := max(0, g.from-c.splitOrigin(g)*c.step)
 		voltages.Margins = [2]float64{float64(before) / float64(covered), max(0, float64(covered-before-segments*c.segment())/float64(covered))}
 	}
 	return []flow.Stage{decimate, edge, split, voltages}

@@ -257,7 +257,7 @@ func (c *cut) slack() int64 { return (c.overlap(c.edgeRinging()) + 2*batch) * c.
 
 // lapped reports whether the splits cover one period of the input, and enough of the next to
 // finish any segment. A join task then finds each series in whichever period it begins.
-// Otherwise they cover just the times that the results need, which are fewer.
+// Otherwise they cover just the times that the results need, which are fewer, less any padding at their ends.
 func (c *cut) lapped() bool { return c.span+c.head+c.tail+c.halo() > c.Length+c.segment() }
 
 // splitSpan returns the time that a channel's splits must cover.
@@ -265,14 +265,23 @@ func (c *cut) splitSpan() int64 {
 	if c.lapped() {
 		return c.Length + c.segment() + c.slack()
 	}
-	return c.span + c.head + c.tail + 2*c.halo() + (2*batch+granule)*c.step
+	return c.span + c.head + c.tail + 2*c.halo() + (2*batch+granule)*c.step - c.unsplit(0) - c.unsplit(1)
+}
+
+// unsplit returns how much time the splits leave out at their start or end, since its frames are all zero.
+func (c *cut) unsplit(end int) int64 {
+	p, rounding := c.padding[end], (windowFrames+2*batch+2*granule)*c.step
+	if p.within <= rounding || p.beyond < c.halo()+rounding || c.padding[0].within+c.padding[1].within >= c.span+c.head+c.tail {
+		return 0
+	}
+	return p.within + c.halo() - windowFrames*c.step
 }
 
 // splitOrigin returns the first frame of a channel's splits.
 func (c *cut) splitOrigin(g *group) int64 {
 	from := g.from
 	if !c.lapped() {
-		from -= c.head + c.halo()
+		from -= c.head + c.halo() - c.unsplit(0)
 	}
 	return floorTo(from, granule*c.step) / c.step
 }

@@ -89,3 +89,24 @@ func TestAnIngestAndEveryCutMakeTheSameDigests(t *testing.T) {
 		}
 	}
 }
+
+func TestPaddingIsNeitherSplitNorFetched(t *testing.T) {
+	for _, c := range []struct {
+		meta signal.Meta
+		args recipe.Args
+	}{
+		{band(1<<19, 1, 1, signal.ComplexInt8), recipe.Args{DMs: []float64{1500}}},
+		{band(1<<19+1, 1, 2, signal.Int8), recipe.Args{DMs: []float64{-9000}}},
+		{band(1<<18, 2, 1, signal.Complex64), recipe.Args{DMs: []float64{1400, 900}, Reference: recipe.Channel}},
+		{band(1<<18, 3, 1, signal.ComplexInt8), recipe.Args{DMs: []float64{1000}}},
+	} {
+		c.args.Edges = recipe.Pad
+		in := record(c.meta, 3, 1e-5)
+		p := force(t, resolve(t, c.args, c.meta), flow.Shape{Tasks: 8, TaskMemory: 1 << 30}, layout{1, 64, 1024, true, 0})
+		verify(t, p, in)
+		covered, samples := int64(p.splits)*p.splitFrames*p.step, c.meta.Samples/p.recorded
+		if c.meta.NChan < 3 && covered > samples*4/3 { // three channels have other shifts, and so other padding
+			t.Errorf("%v: the splits cover %d samples, of which %d were recorded", p, covered, samples)
+		}
+	}
+}

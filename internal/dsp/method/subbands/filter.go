@@ -53,7 +53,10 @@ func (c *cut) halfWeight(f float64) float64 {
 	if f <= 0 {
 		return 0
 	}
-	return bank.Weight(f) * (1 - edgeTaper(f*float64(c.factor)/float64(c.step)))
+	if u := f * float64(c.factor) / float64(c.step); u < 0.5 { // and otherwise the taper is 0
+		return bank.Weight(f) * (1 - edgeTaper(u))
+	}
+	return bank.Weight(f)
 }
 
 // A subband says how one series is filtered, for one box of a result. There is one more than there are

@@ -23,7 +23,12 @@ type grouping struct {
 	span   int64 // the longest to - from
 	spread int64 // the greatest before + after
 	drift  int64 // the most by which results differ in one channel's lag
+	// The times that each group needs, with its sweep, begin and end with at least so much padding.
+	padding [2]padding
 }
+
+// padding is a run of zeros that covers one end of some times.
+type padding struct{ within, beyond int64 }
 
 // middle returns the time of a result's sample 0 in a group's middle channel. Of
 // its repeats, that is the one nearest to the first result's.
@@ -63,6 +68,17 @@ func (j *job) newGrouping(channels int) *grouping {
 			g.before, g.after, all.drift = max(g.before, -least[channel]), max(g.after, most[channel]), max(all.drift, most[channel]-least[channel])
 		}
 		all.span, all.spread = max(all.span, g.to-g.from), max(all.spread, g.before+g.after)
+	}
+	all.padding = [2]padding{{j.Length, j.Length}, {j.Length, j.Length}}
+	for i := range all.groups {
+		for end, time := range [2]int64{all.groups[i].from - j.head, all.groups[i].from + all.span + j.tail} {
+			at := time - floorTo(time, j.Length)
+			zeros := [2]int64{j.Length - at, at - fft.CeilDiv(j.Input.Samples, j.recorded)} // after it, and before it
+			if zeros[1] < 0 {
+				zeros = [2]int64{}
+			}
+			all.padding[end] = padding{min(all.padding[end].within, zeros[end]), min(all.padding[end].beyond, zeros[1-end])}
+		}
 	}
 	return all
 }

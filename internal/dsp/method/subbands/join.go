@@ -150,7 +150,8 @@ func (t *joinTask) askForSeries(parts []flow.Part) []flow.Part {
 	t.plan(t.part.channel)
 	for r, plan := range t.plans {
 		for pol := 0; pol < t.part.streams && plan != nil; pol++ {
-			f := &fetched{checks: t.checks, stream: t.part.stream + pol, runs: make([][]stretch, t.series())}
+			f := &fetched{checks: t.checks, stream: t.part.stream + pol, runs: make([][]stretch, t.series()), first: t.splitOrigin(t.part.group)}
+			f.end = f.first + int64(t.splits)*t.splitFrames
 			ask := func(sub subband) {
 				box := t.part.Box(r)
 				parts = f.ask(t.cut, parts, t.part.group, sub, fft.CeilDiv(box.Len(), t.step), box.From > 0, box.To < t.Results[r].Samples)

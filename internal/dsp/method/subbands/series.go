@@ -104,6 +104,8 @@ type fetched struct {
 	checks bool // the seals. Otherwise damage shows when the result is compared with a twin's.
 	stream int
 	runs   [][]stretch // by series
+	// The splits have the frames from first to end. Any others are of padding, and are zero.
+	first, end int64
 }
 
 // stretch is some consecutive granules of a series.
@@ -127,10 +129,9 @@ func (f *fetched) ask(c *cut, parts []flow.Part, g *group, sub subband, made int
 	if !after || !apart {
 		tail = end
 	}
-	origin := c.splitOrigin(g)
 	for i, bounds := range [...][2]int64{{start, body}, {body, tail}, {tail, end}} {
-		for from, to := bounds[0], bounds[1]; from < to; {
-			task, at := (from-origin)/c.splitFrames, (from-origin)%c.splitFrames
+		for from, to := max(bounds[0], f.first), min(bounds[1], f.end); from < to; {
+			task, at := (from-f.first)/c.splitFrames, (from-f.first)%c.splitFrames
 			n := min(to-from, c.splitFrames-at)
 			parts = append(parts, flow.Part{
 				Task: flow.Task{Stage: splitStage, Index: g.channel*c.splits + int(task)}, Tile: f.stream % c.Input.NPol,
@@ -154,6 +155,9 @@ func (f *fetched) take(data [][]byte) [][]byte {
 
 func (f *fetched) frames(room []fft.Vec, series int, from, n int64) ([]fft.Vec, error) {
 	first := floorTo(from, granule)
+	if from < f.first || from+n > f.end {
+		clear(room[:(ceilTo(from+n, granule)-first)/fft.Lanes])
+	}
 	for _, r := range f.runs[series] {
 		at, end := max(first, r.from), min(ceilTo(from+n, granule), r.from+r.frames)
 		if at >= end {
