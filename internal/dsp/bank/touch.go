@@ -68,9 +68,3 @@ func fetchBatch(p unsafe.Pointer) {
 // FetchLine reads from an address that is a multiple of 4. The compiler keeps an atomic
 // load whose value nothing uses. Adding up the values, to keep plain loads, fills the processor's queues.
 func FetchLine(p unsafe.Pointer) { atomic.LoadUint32((*uint32)(p)) }
-
-// claimPacked is fetchBatch for a packed batch that is about to be overwritten.
-func claimPacked(p unsafe.Pointer) {
-	b := (*[PackedBytes]byte)(p)
-	b[0], b[lineBytes], b[2*lineBytes], b[3*lineBytes], b[4*lineBytes], b[5*lineBytes], b[6*lineBytes] = 0, 0, 0, 0, 0, 0, 0
-}

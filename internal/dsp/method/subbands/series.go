@@ -78,6 +78,7 @@ func (p *program) runSplit(ctx context.Context, task int, env flow.Env) error {
 			sealed := func(series int) []byte { return tile[series*p.seriesBytes()+i*granuleBytes:][:granuleBytes] }
 			for series := range packed {
 				packed[series] = sealed(series)[proof.SealBytes:]
+				bank.Fetch(unsafe.Pointer(&sealed(series)[0]), granuleBytes)
 			}
 			for b := range granule / batch {
 				s.SplitPacked(packed, b, s.samples(w.stream+pol, frame+int64(b)*batch))
