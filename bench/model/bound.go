@@ -196,7 +196,7 @@ func (f *fluid) addTiles(stage int, d stageDemands, ceiling float64) {
 	if source < 0 {
 		return
 	}
-	bytes := float64(st.FetchBytes) * d.fetching
+	bytes := float64(st.FetchBytes) * (1 - st.Overlap) * d.fetching
 	for node, m := range f.machines {
 		used, uses := f.shares[stage][node]
 		if uses {

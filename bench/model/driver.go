@@ -21,14 +21,15 @@ const leastTurn = 0.5e-3
 // Its loop takes in the events that are waiting, spends the time that this took, and then sends the orders.
 type driver struct {
 	*job
-	node     int
-	core     *dispatch.Run
-	calls    map[*dispatch.Call]*call
-	unsent   []*call
-	timeline []client.Span
-	finished map[flow.Task]bool
-	ranOn    map[int][]flow.Task  // by node, without duplicates, whose loss nobody makes up for
-	demands  map[int]*gate.Demand // by node, for its cores
+	node      int
+	core      *dispatch.Run
+	calls     map[*dispatch.Call]*call
+	unsent    []*call
+	timeline  []client.Span
+	finished  map[flow.Task]bool
+	ranOn     map[int][]flow.Task  // by node, without duplicates, whose loss nobody makes up for
+	fetchedOn map[flow.Task]int    // the node of each task whose fetches overlap its neighbours'
+	demands   map[int]*gate.Demand // by node, for its cores
 
 	events         []dispatch.Event
 	asleep         *activity // nil while the loop is busy
@@ -37,7 +38,7 @@ type driver struct {
 
 func newDriver(j *job) *driver {
 	d := &driver{
-		job: j, node: j.desk, ticked: j.now,
+		job: j, node: j.desk, ticked: j.now, fetchedOn: map[flow.Task]int{},
 		calls: map[*dispatch.Call]*call{}, finished: map[flow.Task]bool{}, ranOn: map[int][]flow.Task{}, demands: map[int]*gate.Demand{},
 	}
 	if j.Traffic == nil {

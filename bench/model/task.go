@@ -72,12 +72,21 @@ func (t *task) findTiles() {
 	for _, need := range needs {
 		count += need.To - need.From
 	}
+	bytes := float64(st.FetchBytes) / float64(st.Tasks)
+	for _, step := range []int{-1, 1} { // a neighbour on this node has fetched their overlap
+		if node, ok := t.fetchedOn[flow.Task{Stage: t.order.Task.Stage, Index: t.order.Task.Index + step}]; ok && node == t.node {
+			bytes -= st.Overlap * float64(st.FetchBytes) / float64(st.Tasks)
+		}
+	}
+	if st.Overlap > 0 {
+		t.fetchedOn[t.order.Task] = t.node
+	}
 	for _, need := range needs {
 		n := need.To - need.From
 		picks, offset := min(n, mostSources), t.random.Float64()
 		for k := range picks {
 			node := t.core.HolderFor(flow.Task{Stage: need.Stage, Index: need.From + int((float64(k)+offset)*float64(n)/float64(picks))}, t.node)
-			t.tiles = addHolding(t.tiles, node, float64(st.FetchBytes)/float64(st.Tasks)*float64(n)/float64(count*picks))
+			t.tiles = addHolding(t.tiles, node, bytes*float64(n)/float64(count*picks))
 		}
 	}
 }

@@ -43,7 +43,7 @@ func source(stages []flow.Stage, s int) int {
 }
 
 // stretchesEach is about how many unbroken stretches a node ends up with, once tasks have moved.
-const stretchesEach = 2
+const stretchesEach = 4
 
 func (p *pricer) traffic(plan *layoutPlan, s, workers int) traffic {
 	st, in := &plan.stages[s], plan.input
