@@ -367,7 +367,7 @@ func TestNeighboursShareAllThatTheyBothFetch(t *testing.T) {
 		mu.Lock()
 		defer mu.Unlock()
 		for _, part := range parts {
-			if part.Stage == splitStage && !(part.Shared && seen[part]) {
+			if part.Stage == splitStage && (!part.Shared || !seen[part]) {
 				seen[part], once = true, once+part.Bytes
 			}
 		}
