@@ -64,6 +64,7 @@ type Stage struct {
 	// it fetches from Along stages are spread: the sweep, over the signal's length.
 	Reach float64 `json:"reach,omitempty"`
 	// Overlap is the part of what a task fetches that the task before it fetches too, as Shared parts.
+	// Prices leave out what that can save, since the planner would then cut finer than pays (journal/overlaps.md).
 	Overlap float64 `json:"overlap,omitempty"`
 	// Window is the length of the axis over which a node holds the stage's tiles, if they are freed as
 	// the job goes on. It is 0 if they last until the end. Only MeasuredStages sets it.
@@ -92,11 +93,6 @@ func (s *Stage) SentCopies() int64 {
 		return 0
 	}
 	return s.StoreBytes
-}
-
-// FetchedOnce returns FetchBytes without the overlaps that nodes fetch only once, if each has so many tasks in a row.
-func (s *Stage) FetchedOnce(row float64) float64 {
-	return float64(s.FetchBytes) * (1 - s.Overlap*(1-1/max(1, row)))
 }
 
 // Copies returns how many times the stage does each of the program's tasks.

@@ -42,15 +42,12 @@ func source(stages []flow.Stage, s int) int {
 	return best
 }
 
-// stretchesEach is about how many unbroken stretches a node ends up with, once tasks have moved.
-const stretchesEach = 4
-
 func (p *pricer) traffic(plan *layoutPlan, s, workers int) traffic {
 	st, in := &plan.stages[s], plan.input
 	store := float64(st.StoreBytes)
 	t := traffic{
 		Stage: st, input: in, decoding: plan.decodingIn(s), tasks: float64(max(1, st.Tasks)), arithmetic: p.arithmetic(st),
-		fetch: st.FetchedOnce(float64(st.Tasks) / float64(workers) / stretchesEach), read: float64(st.ReadBytes), even: 1 / float64(workers), whole: in.whole(st, workers),
+		fetch: float64(st.FetchBytes), read: float64(st.ReadBytes), even: 1 / float64(workers), whole: in.whole(st, workers),
 		mirrored: float64(st.SentCopies()), files: min(float64(st.Tasks), store),
 	}
 	if workers < 2 {

@@ -116,7 +116,7 @@ func nameRows(ref signal.Ref, coding signal.Coding, box signal.Box, pieces iter.
 
 // Ingested remembers the digest of a piece that has just been saved, so that the recording's first job need not read it for that.
 func (w *Worker) Ingested(ref signal.Ref, coding signal.Coding, piece *replica.Piece, rows []byte) {
-	if len(piece.Gaps) > 0 || !slices.ContainsFunc(piece.Copies, func(c replica.Copy) bool { return c.Node == w.Peers.Self() }) {
+	if len(piece.Gaps) > 0 || !w.stores(piece) {
 		return
 	}
 	if kind, data := subbands.Digest(coding, piece.Box, rows); data != nil {
@@ -131,7 +131,7 @@ func (w *Worker) recall(ctx context.Context, r *run) {
 		for index := 0; stage.Digests && r.saved == nil && index < stage.Tasks; index++ {
 			id := flow.Task{Stage: i, Index: index}
 			t := &task{worker: w, run: r, order: Order{Task: id}, report: Report{Task: id}, recalling: true}
-			if !slices.ContainsFunc(r.program.Reads(id), t.isLocal) || len(r.program.Needs(id)) > 0 || t.execute(ctx) != nil {
+			if !slices.ContainsFunc(r.program.Reads(id), t.mayRemember) || len(r.program.Needs(id)) > 0 || t.execute(ctx) != nil {
 				continue
 			}
 			w.tiles.Put(r.String(), id, 0, t.kept)
@@ -140,6 +140,20 @@ func (w *Worker) recall(ctx context.Context, r *run) {
 			w.mu.Unlock()
 		}
 	}
+}
+
+// mayRemember reports whether the node is near some rows, or stores them while the job reads them from caches.
+func (t *task) mayRemember(read flow.Read) bool {
+	for piece := range t.run.problem.overlaps(read) {
+		if t.worker.stores(piece) {
+			return true
+		}
+	}
+	return t.isLocal(read)
+}
+
+func (w *Worker) stores(piece *replica.Piece) bool {
+	return slices.ContainsFunc(piece.Copies, func(c replica.Copy) bool { return c.Node == w.Peers.Self() })
 }
 
 // errNoDigest ends a task that was only to be recalled.

@@ -205,10 +205,11 @@ func (c *cut) outline() []flow.Stage {
 	if !c.lapped() && c.unsplit(0)+c.unsplit(1) > 0 {
 		read = float64(c.Input.Samples + splits*c.recorded*windowFrames*c.step)
 	}
+	// A split slows most with its step, since a granule of every series shares the cache with the bank.
 	split := flow.Stage{
 		Name: "split", Tasks: len(c.groups) * c.splits, Along: true, Memory: c.splitMemory(),
 		ReadBytes: streams * c.Input.Coding.Bytes(int64(read)), KeepBytes: streams * splits * series * int64(c.seriesBytes()),
-		Seconds: float64(streams*covered) * (splitSeconds*inBank + packSeconds*float64(series)/float64(c.step)),
+		Seconds: float64(streams*covered) * (splitSeconds*(1+4*(inBank-1)) + packSeconds*float64(series)/float64(c.step)),
 	}
 	voltages.Reach = min(1, float64(c.head+c.tail)/float64(covered)) / float64(len(c.groups))
 	if g := &c.groups[0]; len(c.groups) == 1 {

@@ -373,7 +373,7 @@ func TestNeighboursShareAllThatTheyBothFetch(t *testing.T) {
 		}
 	}})
 	joins := &p.stages[p.voltageStage]
-	if said := joins.FetchedOnce(float64(joins.Tasks)); err != nil || math.Abs(float64(once)/said-1) > 0.05 || float64(once) > 0.85*float64(joins.FetchBytes) {
+	if said := float64(joins.FetchBytes) * (1 - joins.Overlap); err != nil || math.Abs(float64(once)/said-1) > 0.05 || float64(once) > 0.85*float64(joins.FetchBytes) {
 		t.Errorf("one node would fetch %d bytes of %d, and said %.0f: %v", once, joins.FetchBytes, said, err)
 	}
 }
