@@ -36,3 +36,20 @@ So it gains a quiet job only about 2%. Having every node decimate before it sent
 ## Costs and limits
 
 Digests take a 64th of a node's budget at most, beyond that budget. A DM far from the last may have another factor, and decimates afresh. The planner still prices the pass.
+
+## Later: made at ingest, and for every cut
+
+Two things spoilt the digests. A first job had none, which on spinning disks is a whole read before the first write. And a digest belonged to one factor and one grouping of boxes, both of which follow the number of tasks. In a crowd, most jobs on a much-used recording still decimated.
+
+A digest is now of one stored box, thinned by 8,192, which is 0.05% of its bytes. A job of any greater factor thins that further, with one more Kaiser window, and a job that would take a smaller one takes this if the pass would cost more.
+The factor no longer depends on the recording's length, so **the node that receives a batch makes its digest while the rows are in memory.** The bits are those that a task would make. A digest lasts a week from its last use, and outlives a seal.
+
+| Ingest of 1 GiB on 7 nodes, three times | Seconds | The nodes' processor seconds, with the reading back |
+|---|---|---|
+| Before | 1.95, 2.10, 1.89 | 8.9, 7.5, 7.2 |
+| With digests | 2.03, 1.88, 1.96 | 8.8, 8.7, 8.6 |
+
+The arithmetic is 0.4 s of that.
+
+**They are still only in memory.** A node with a budget of 32 GiB remembers about a terabyte of recordings, and forgets them when it restarts. To keep them, we would append each to its piece's file as a trailer, so that repair, moves, seals and privacy need nothing new.
+A batch has none if it has gaps, is not plain 8-bit or float samples, is under 32,768 samples long, as with over a hundred channels, or was sent to a node that does not store it.
