@@ -38,7 +38,7 @@ func (s *Store) FillCaches(ctx context.Context, homes Homes, pieces []Piece) {
 		if s.cacheServes(node) {
 			calls.Go(func() {
 				if err := s.peers.Call(ctx, node, fillCachePath, order, nil); err != nil {
-					slog.Debug("a cache was not filled", "node", node, "cause", err)
+					slog.Debug("a cache was not filled", "home", node, "cause", err)
 				}
 			})
 		}
