@@ -2,6 +2,7 @@ package subbands
 
 import (
 	"context"
+	"slices"
 	"unsafe"
 
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/bank"
@@ -73,6 +74,9 @@ func (p *program) runSplit(ctx context.Context, task int, env flow.Env) error {
 	packed := make([][]byte, p.series())
 	check, checks := s.check.(*proof.Split)
 	for pol, tile := range env.Keep(sizes) {
+		for page := range slices.Chunk(tile, 4<<10) {
+			page[0] = 0 // a new page that Fetch read first would fault again when it was written
+		}
 		for i := range int(p.splitFrames / granule) {
 			frame := w.from/p.step + int64(i)*granule
 			sealed := func(series int) []byte { return tile[series*p.seriesBytes()+i*granuleBytes:][:granuleBytes] }
