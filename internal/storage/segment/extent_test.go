@@ -190,3 +190,22 @@ func (f slowFile) Sync() error {
 }
 
 func (slowFile) InMemory() bool { return false }
+
+func TestARepairGetsItsTurnAmongAJobsLongReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const step = 50 * time.Millisecond
+		disk, data := newTimedDisk(step, 30*time.Millisecond), noise(1<<20)
+		s := open(disk)
+		names := pieces(t, s, 30, data)
+		var tasks sync.WaitGroup
+		for _, name := range names[1:] {
+			tasks.Go(func() { readBack(t, s, segment.Job, name, data, 0, 1<<20) })
+		}
+		synctest.Wait()
+		began := time.Now()
+		if readBack(t, s, segment.Background, names[0], data, 0, 1<<20); time.Since(began) != 10*step { // one under way, eight that pass it, and its own
+			t.Errorf("it took %v", time.Since(began))
+		}
+		tasks.Wait()
+	})
+}

@@ -103,16 +103,14 @@ func (q *queue) leave(c Class, turn chan struct{}, began time.Time, bytes int64)
 
 func (q *queue) admit() {
 	for c := range classes {
-		for q.running < depth[c] || q.overtaken[c] >= maxOvertakes {
-			i := slices.IndexFunc(q.waiting[c], func(w waiter) bool { return !w.long || !q.long })
-			if i < 0 {
-				break
-			}
+		for i := q.next(c); i >= 0; i = q.next(c) {
 			close(q.waiting[c][i].turn)
 			q.long = q.long || q.waiting[c][i].long
 			q.waiting[c] = slices.Delete(q.waiting[c], i, i+1)
 			q.addRunning(1)
-			q.overtaken[c] = 0
+			if i == 0 {
+				q.overtaken[c] = 0
+			}
 			for lower := c + 1; lower < classes; lower++ {
 				if len(q.waiting[lower]) > 0 {
 					q.overtaken[lower]++
@@ -120,6 +118,22 @@ func (q *queue) admit() {
 			}
 		}
 	}
+}
+
+// next returns the place of the waiter that may start in a class's line, or -1.
+func (q *queue) next(c Class) int {
+	isOverdue := func(c Class) bool { return q.overtaken[c] >= maxOvertakes && len(q.waiting[c]) > 0 }
+	longMayStart := !q.long
+	for lower := c + 1; lower < classes; lower++ {
+		longMayStart = longMayStart && (!isOverdue(lower) || !q.waiting[lower][0].long)
+	}
+	line := q.waiting[c]
+	if full := q.running >= depth[c]; full && !isOverdue(c) {
+		return -1
+	} else if full {
+		line = line[:1]
+	}
+	return slices.IndexFunc(line, func(w waiter) bool { return !w.long || longMayStart })
 }
 
 func (q *queue) sinceLastEnd() time.Duration {
