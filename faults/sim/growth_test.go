@@ -60,6 +60,9 @@ func overhearTraffic(k *cluster) (measure func(phase func()) traffic) {
 	k.count.Store(new(func(s step) {
 		mu.Lock()
 		defer mu.Unlock()
+		if s.name == "commit:table.audit" { // which the janitor makes for the others
+			sent["end of an audit"] += 1 / float64(k.large)
+		}
 		if s.caller < unrelayed {
 			return
 		}
@@ -107,7 +110,7 @@ func TestANodesTrafficDoesNotGrowWithTheCluster(t *testing.T) {
 				time.Sleep(waits.Call + 2*waits.Lonely)
 				up()
 			})
-			expect("a start", limits{"peer": 16, "seat dial:" + catalogPort: 3, "seat read": 13, "seat commit": 3, "seat call:chirpdb": 0, "call:catalog.changes": 50}, func() {
+			expect("a start", limits{"peer": 16, "seat dial:" + catalogPort: 3, "seat read": 13, "seat commit": 3.5, "end of an audit": 0.4, "seat call:chirpdb": 0, "call:catalog.changes": 50}, func() {
 				if err := k.dir.CreateCatalog(k.life); err != nil {
 					t.Fatal(err)
 				}

@@ -104,12 +104,31 @@ func (chk *Checker) endAudits(ctx context.Context) error {
 	if slices.ContainsFunc(silent, roster.IsLive) {
 		return nil
 	}
-	for _, e := range asked {
-		node := version.NumberIn(e.Key)
-		started, err := chk.versions.Catalog.Get(ctx, version.StartKey(node))
-		if err != nil {
+	for some := range slices.Chunk(asked, auditsAtOnce) {
+		if err := chk.endCompared(ctx, some, backlogs, out); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// auditsAtOnce is how many audits one commit may end. A start of the whole cluster leaves one for every node.
+const auditsAtOnce = 64
+
+// endCompared ends those of some audits and stamps that no backlog holds up. out says that some node or disk is.
+func (chk *Checker) endCompared(ctx context.Context, asked []catalog.Entry, backlogs map[int]repair.Backlog, out bool) error {
+	var keys []string
+	for _, e := range asked {
+		keys = append(keys, version.StartKey(version.NumberIn(e.Key)))
+	}
+	starts, err := chk.versions.Catalog.GetMany(ctx, keys...)
+	if err != nil {
+		return err
+	}
+	var conds []catalog.Cond
+	var ops []catalog.Op
+	for i, e := range asked {
+		node, started := version.NumberIn(e.Key), starts[i]
 		done, deferred := true, out
 		for _, b := range backlogs {
 			done = done && b.Seen >= started.Rev && !slices.Contains(b.Nodes, node)
@@ -119,14 +138,18 @@ func (chk *Checker) endAudits(ctx context.Context) error {
 		if !done || deferred && !audit {
 			continue
 		}
-		ops := []catalog.Op{catalog.Delete(e.Key)}
+		ops = append(ops, catalog.Delete(e.Key))
 		if deferred {
 			ops = append(ops, chk.env.Stamp(upkeep.UncomparedPrefix, node))
 		}
 		//guard:audit-end e.Same()
-		if err := chk.versions.Commit(ctx, []catalog.Cond{e.Same()}, ops...); err != nil && !errors.Is(err, version.ErrRaced) {
-			return err
-		}
+		conds = append(conds, e.Same())
 	}
-	return nil
+	if len(ops) == 0 {
+		return nil
+	}
+	if err := chk.versions.Commit(ctx, conds, ops...); !errors.Is(err, version.ErrRaced) {
+		return err
+	}
+	return nil // the next round tries again
 }
