@@ -11,21 +11,25 @@ import (
 // compared with scalar float64 arithmetic, which sees a wrong chirp. And since all
 // of a chirp has one modulus, it must scale the energy, which sees a wild number.
 type Product struct {
-	vec, lane     int
-	factor        complex128
-	right         bool
-	before, after float64
+	vec, lane        int
+	factor           complex128
+	right, unchecked bool
+	before, after    float64
 }
 
 // NewProduct expects a bin, which should be random, to be multiplied by factor.
 func (r *Row) NewProduct(bin int, factor complex128) *Product {
-	p := &Product{factor: factor}
+	p := &Product{factor: factor, unchecked: r.unchecked, right: r.unchecked}
 	p.vec, p.lane = r.Locate(bin)
 	return p
 }
 
 // Do runs multiply, which sets piece to the product with from. They may be the same.
 func (p *Product) Do(piece fft.Piece, from []fft.Vec, multiply func()) {
+	if p.unchecked {
+		multiply()
+		return
+	}
 	i := p.vec - piece.At
 	here := 0 <= i && i < len(from)
 	var want complex128

@@ -23,6 +23,15 @@ type Row struct {
 	// These are the tone again, for complex64 samples, which need no unpacking.
 	inBlock fft.Weights
 	byBlock []complex64
+
+	unchecked bool
+}
+
+// Unchecked returns a Row that gives the same bytes and checks nothing, for a caller that has another way to check them.
+func (r *Row) Unchecked() *Row {
+	same := *r
+	same.unchecked = true
+	return &same
 }
 
 // NewRow plans checked transforms of length n. Goroutines may share the plan.
@@ -99,6 +108,9 @@ type view struct {
 }
 
 func (r *Row) add(v *view, piece fft.Piece) {
+	if r.unchecked {
+		return
+	}
 	sum, energy := piece.Sum(r.probe)
 	v.sample, v.energy = v.sample+sum, v.energy+energy
 	if i := r.vec - piece.At; 0 <= i && i < len(piece.Data) {
@@ -108,6 +120,9 @@ func (r *Row) add(v *view, piece fft.Piece) {
 
 // samples views the row that is gain times src.
 func (r *Row) samples(src []byte, c signal.Coding, gain float64) view {
+	if r.unchecked {
+		return view{}
+	}
 	var x [2]float32
 	var bin complex128
 	n := float64(r.Len())

@@ -192,3 +192,19 @@ func TestDecimationPassesOffsetsAndCarriers(t *testing.T) {
 		}
 	}
 }
+
+func TestOneTwinOfAWholeStreamChecksAndTheOtherIsCompared(t *testing.T) {
+	in := record(band(1<<12, 1, 1, signal.ComplexInt8), 0, 0)
+	r, shape := resolve(t, recipe.Args{DMs: []float64{1}, Edges: recipe.Wrap}, in.Meta), flow.Shape{Tasks: 1, TaskMemory: 1 << 30}
+	twice, wrong := flow.Twice(build(t, r, shape)), build(t, r, shape)
+	wrong.wholeRow().Row = fft.NewRow(1 << 11)
+	for twin, cause := range []string{"a row and its spectrum", "twins stored different bytes"} {
+		_, err := flowtest.Run(oneTask{twice, flow.Task{Index: twin}, flow.Twice(wrong)}, []flowtest.Signal{in}, []signal.Meta{r.Results[0].Meta}, flowtest.Tamper{})
+		if !errors.Is(err, errs.Corrupt) || !strings.Contains(err.Error(), cause) {
+			t.Errorf("a mistake of twin %d gave %v, and not %q", twin, err, cause)
+		}
+	}
+	if _, err := flowtest.Run(twice, []flowtest.Signal{in}, []signal.Meta{r.Results[0].Meta}, flowtest.Tamper{}); err != nil {
+		t.Error(err)
+	}
+}

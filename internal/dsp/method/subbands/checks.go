@@ -21,7 +21,7 @@ func (unchecked[Samples]) Samples(Samples)       {}
 func (unchecked[Samples]) Series(int, []fft.Vec) {}
 func (unchecked[Samples]) Settle() error         { return nil }
 
-// checksSplits reports whether a task must check its own splits. That is also what finds floats that are not finite.
+// checksSplits reports whether a task must check its own splits, or whole transforms. That is also what finds floats that are not finite.
 func (p *program) checksSplits(ctx context.Context) bool {
 	return p.coding.Bits == 32 || !flow.TwinChecks(ctx)
 }

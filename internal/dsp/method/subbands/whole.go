@@ -16,6 +16,9 @@ func (p *program) runWhole(ctx context.Context, part part, env flow.Env, out *ou
 		return err
 	}
 	row := p.wholeRow()
+	if !p.checksSplits(ctx) {
+		row = row.Unchecked()
+	}
 	y, work := scratch(env, p.Length), scratchVecs(env, row.Size())
 	var spectra [][]fft.Vec // of each polarisation, if several results share them
 	for range p.spectra() - 1 {
