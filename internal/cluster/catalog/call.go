@@ -272,6 +272,16 @@ func call[T any](ctx context.Context, c *Catalog, try func(context.Context, *grp
 	return callHedged(ctx, c, c.Timeouts().Hedge, try)
 }
 
+// callToRead is call for a read, which is late by the recent times of reads. It never waits longer than other calls would.
+func callToRead[T any](ctx context.Context, c *Catalog, try func(context.Context, *grpc.ClientConn) (T, error)) (T, error) {
+	began, most := monotonic.Now(), c.Timeouts().Hedge
+	value, err := callHedged(ctx, c, min(most, c.readTimes.Late(0, most/2, most)), try)
+	if err == nil {
+		c.readTimes.Note(0, time.Since(began))
+	}
+	return value, err
+}
+
 // callHedged is call, with the time that one member has before another is asked.
 // That grows once the call has outlasted an election, so that a slow catalog is not swamped.
 func callHedged[T any](ctx context.Context, c *Catalog, hedge time.Duration, try func(context.Context, *grpc.ClientConn) (T, error)) (T, error) {
@@ -334,7 +344,7 @@ func callHedged[T any](ctx context.Context, c *Catalog, hedge time.Duration, try
 			if time.Since(began) > 2*t.Election {
 				c.slow.Store(true)
 			}
-			if next == 1 && !failed && time.Since(began) < t.Call/4 && c.routes.answering(order[0], t.Hedge) {
+			if next == 1 && !failed && time.Since(began) < t.Call/4 && c.routes.answering(order[0], min(hedge, t.Hedge)) {
 				timer.Reset(t.Hedge / 4)
 			} else if c.repeats.Allow() {
 				launch()

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/hedge"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/timeouts"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/trust"
 )
@@ -77,10 +78,11 @@ type Catalog struct {
 	stop  context.CancelFunc
 	tasks sync.WaitGroup
 
-	nodes   atomic.Int64
-	drag    atomic.Int64
-	slow    atomic.Bool // see WasSlow
-	repeats *rate.Limiter
+	nodes     atomic.Int64
+	drag      atomic.Int64
+	slow      atomic.Bool // see WasSlow
+	repeats   *rate.Limiter
+	readTimes hedge.Times
 
 	routes routes
 	fit    atomic.Pointer[func(node int) bool] // see Heed

@@ -78,7 +78,7 @@ func (c *Catalog) read(ctx context.Context, ranges []*pb.RequestOp) ([]*pb.Respo
 	for _, op := range ranges {
 		op.GetRequestRange().Revision = ReadsAt(ctx)
 	}
-	resp, err := call(ctx, c, func(ctx context.Context, conn *grpc.ClientConn) (*pb.TxnResponse, error) {
+	resp, err := callToRead(ctx, c, func(ctx context.Context, conn *grpc.ClientConn) (*pb.TxnResponse, error) {
 		return pb.NewKVClient(conn).Txn(ctx, &pb.TxnRequest{Success: ranges})
 	})
 	if err != nil {
