@@ -1,11 +1,14 @@
 package service
 
 import (
+	"errors"
 	"net/http"
+	"slices"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/memnet"
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
 )
@@ -54,4 +57,24 @@ func TestAShortJobDoesNotWaitForAVerdictOnASilentNode(t *testing.T) {
 			})
 		})
 	}
+}
+
+//proves:submit-key-new
+func TestASubmissionThatTwoNodesTakeAtOnceMakesOneJob(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3, 1<<30)
+		c.await("there is an admitter", func() bool {
+			return slices.ContainsFunc(c.nodes, func(s *Service) bool { return s.admitter.Load() != nil })
+		})
+		request := c.request()
+		request.Key = "hedged"
+		slow, err := c.nodes[1].draft(t.Context(), alice, request, toQueue)
+		c.must(err)
+		job, err := c.nodes[2].Submit(t.Context(), alice, request)
+		c.must(err)
+		if err := c.nodes[1].enqueue(t.Context(), slow); !errors.Is(err, errs.Conflict) {
+			t.Fatalf("the first node's commit gave %v", err)
+		}
+		c.verify(0, c.wait(0, job.ID))
+	})
 }

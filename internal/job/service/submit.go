@@ -250,6 +250,7 @@ func (s *Service) enqueue(ctx context.Context, d *draft) error {
 	}
 	if d.Request.Key != "" {
 		key := submitKey(d.User, d.Request.Key)
+		//guard:submit-key-new catalog.Cond{Key: key}
 		conds, ops = append(conds, catalog.Cond{Key: key}, d.keyIsNew), append(ops, catalog.Put(key, []byte(d.ID)))
 	}
 	rev, err := s.Catalog.Commit(ctx, conds, ops...)

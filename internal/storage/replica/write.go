@@ -291,7 +291,9 @@ func (s *Store) finished(attempts []*attempt) (held []Copy) {
 		for _, a := range attempts {
 			switch {
 			//guard:write-two-synced !a.done => !a.done && !a.stalled
-			case !a.done || a.role != role || OnNode(held, a.Node):
+			case !a.done || a.role != role:
+			//guard:write-two-nodes OnNode(held, a.Node)
+			case OnNode(held, a.Node):
 			case len(held) < Copies:
 				held = append(held, a.Copy)
 			case s.Roster().SameRack(held[0].Node, held[1].Node):

@@ -99,3 +99,18 @@ func TestABatchThatTwoNodesTakeAtOnceIsStoredOnce(t *testing.T) {
 		})
 	}
 }
+
+//proves:write-two-nodes
+func TestAHedgeOnAnotherDiskOfTheSameNodeIsNoSecondCopy(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		c, src := newCluster(t, 2), small(1)
+		in, err := c.stores[0].BeginIngest(c.ctx, ann, src.request("x", api.Distribution{}))
+		c.must(err)
+		time.AfterFunc(time.Second, c.hang(0)) // by then both its disks have been given the batch
+		time.AfterFunc(5*time.Second, c.hang(1))
+		c.must(src.put(c.ctx, c.stores[0], in, 0))
+		if copies := c.pieces("x")[0].Copies; copies[0].Node == copies[1].Node {
+			t.Errorf("the batch was acknowledged with the copies %+v", copies)
+		}
+	})
+}
