@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
 
@@ -67,7 +68,7 @@ func (s *Store) solveTogether(ctx context.Context, r getRequest, dst []byte) err
 	for i, helper := range helpers {
 		shares.Go(func() {
 			from, share := int64(start(i)), dst[start(i):start(i+1)]
-			attempt, cancel := context.WithTimeout(ctx, s.reads.timeout(r.Solved.Size, homeTimeout/2))
+			attempt, cancel := s.peers.UntilLate(ctx, helper.Node, rpc.Patience{Most: s.reads.timeout(r.Solved.Size, homeTimeout/2)})
 			defer cancel()
 			if helper.Node == s.self || s.solveOn(attempt, helper.Node, r, from, share) != nil {
 				failures[i] = s.solveOn(ctx, s.self, r, from, share)

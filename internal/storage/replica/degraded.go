@@ -123,7 +123,7 @@ func (s *Store) Decoder(p *Piece) int {
 func (s *Store) soundHomes(p *Piece) (homes []Member) {
 	r := s.Roster()
 	for role, m := range p.Stripe.Members {
-		if role != p.Role && s.Reachable(r, m.Node) && r.Health.Node(m.Node) == health.Sound {
+		if role != p.Role && s.Contact(r, m.Node).Prompt() && r.Health.Node(m.Node) == health.Sound {
 			homes = append(homes, m)
 		}
 	}
@@ -161,7 +161,7 @@ func (s *Store) fetchDecoded(ctx context.Context, class segment.Class, p *Piece,
 		return parts, s.decode(ctx, class, p.Stripe, p.Role, parts[0], func([]byte) error { return nil })
 	}
 	request := getRequest{selection: sel, Class: class, Decoded: new(p.Stripe.File(p.Role))}
-	if decoder := s.Decoder(p); decoder != s.self && s.Prompt(decoder) {
+	if decoder := s.Decoder(p); decoder != s.self {
 		attempt, cancel := s.peers.UntilLate(ctx, decoder, rpc.Patience{Most: s.reads.timeout(int64(p.Stripe.K)*p.Size, homeTimeout)})
 		defer cancel()
 		request.Copy.Node, request.Left = decoder, totalLen(parts)
