@@ -47,15 +47,20 @@ func (s *Service) planRequest(ctx context.Context, r *record, problem *worker.Pr
 	ask.Checkpoints, ask.Shared = r.Request.Checkpoint > 0, problem.Recipe.SharedBytes()
 	ask.AnyWidth = method.AnyWidth(problem.Recipe)
 	ask.Fixed = version.MayRebalance(r.Caller, problem.Inputs[0].Signal, false) != nil
-	if admitter, ok := s.Members.Leader(admission); ok && s.Store.Files.Prompt(admitter) {
-		s.Picture.Copy(rpc.Hurried(ctx, true), admitter)
-	}
+	s.copyPicture(ctx)
 	ask.Nodes, ask.Spared = s.Picture.Cached(s.up()), s.Spared()
 	ask.Caching = caching(problem, ask.Nodes)
 	if ask.Width <= len(s.Members.Nodes()) { // a node that is down costs time, and not the job
 		ask.Width = min(ask.Width, len(ask.Nodes))
 	}
 	return ask
+}
+
+// copyPicture catches up with the cluster's load, unless that has just been done.
+func (s *Service) copyPicture(ctx context.Context) {
+	if admitter, ok := s.Members.Leader(admission); ok && s.Store.Files.Prompt(admitter) {
+		s.Picture.Copy(rpc.Hurried(ctx, true), admitter)
+	}
 }
 
 // racks returns those that must not have both copies of a result.

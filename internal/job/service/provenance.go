@@ -45,6 +45,15 @@ func (r *record) results(problem *worker.Problem) []version.Result {
 	return results
 }
 
+// named returns the results with only their names and their caller.
+func (r *record) named(problem *worker.Problem) []version.Result {
+	results := make([]version.Result, len(r.Results))
+	for listed, i := range r.listing(problem.Recipe) {
+		results[i] = version.Result{Caller: r.Caller, Name: r.Results[listed].Signal}
+	}
+	return results
+}
+
 // listing returns the place in the recipe of each of the job's Results.
 func (r *record) listing(rec *recipe.Recipe) []int {
 	order := rec.OrderGiven()

@@ -86,6 +86,7 @@ type Service struct {
 	started                 time.Time
 	// largeListing is full while a listing has that turn.
 	largeListing chan struct{}
+	earlyJoins   sync.Map // from earlyKey to *earlyJoin
 	// usesPruned is the key after which pruneUses goes on.
 	usesPruned atomic.Value
 

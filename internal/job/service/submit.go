@@ -71,6 +71,7 @@ type draft struct {
 	explanation api.Explanation
 	uses        uses   // of its input, with this job
 	fillCache   func() // begins to fill any that it has opened
+	joinsEarly  bool
 	keyIsNew    catalog.Cond
 }
 
@@ -81,6 +82,8 @@ func (s *Service) draft(ctx context.Context, caller api.Caller, request api.JobR
 		ID: newID(now), User: caller.Name, State: api.Queued, Request: request, Submitted: now, Driver: s.Peers.Self(),
 	}}}
 	ctx = catalog.Expecting(ctx, s.keysOfDraft(caller.Name, request)...)
+	var copying errgroup.Group
+	copying.Go(func() error { s.copyPicture(ctx); return nil })
 	inputs, err := s.openInputs(ctx, caller, request)
 	if err != nil {
 		return nil, err
@@ -141,6 +144,7 @@ func (s *Service) draft(ctx context.Context, caller api.Caller, request api.JobR
 	reads.Go(func() error { return s.Store.CanAfford(ctx, caller.Name, sizes) })
 	var counting errgroup.Group
 	counting.Go(func() (err error) { d.uses, err = s.usesOf(ctx, d.Refs[0]); return err })
+	_ = copying.Wait() // it never fails
 	ask := s.planRequest(ctx, d.record, problem)
 	var planner *plan.Planner
 	if err = counting.Wait(); err == nil {
@@ -174,6 +178,7 @@ func (s *Service) draft(ctx context.Context, caller api.Caller, request api.JobR
 		d.start(v.Started)
 		if d.Driver, d.Grant = v.Driver, v.Grant; choice.Placement != plan.Rebalance {
 			d.nextRun()
+			d.joinsEarly = d.Driver == s.Peers.Self() && !problem.Recipe.NeedsDelays()
 		}
 	}
 	return d, nil
@@ -252,6 +257,9 @@ func (s *Service) enqueue(ctx context.Context, d *draft) error {
 		key := submitKey(d.User, d.Request.Key)
 		//guard:submit-key-new catalog.Cond{Key: key}
 		conds, ops = append(conds, catalog.Cond{Key: key}, d.keyIsNew), append(ops, catalog.Put(key, []byte(d.ID)))
+	}
+	if d.joinsEarly {
+		s.joinEarly(d.record)
 	}
 	rev, err := s.Catalog.Commit(ctx, conds, ops...)
 	if err == nil && d.State == api.Running && d.Driver == s.Peers.Self() {

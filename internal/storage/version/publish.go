@@ -100,16 +100,15 @@ func (s *Store) Publish(ctx context.Context, owner string, results []Result, con
 	for _, r := range results {
 		caller = r.Caller.Name
 	}
-	keys := []string{LiveKey(id), EpochKey, catalog.RestoredKey, quotaPrefix + caller, progressOf(id).Key(holding.Prefix)}
+	keys := publishKeys(owner, results)
 	results = slices.Clone(results)
-	for _, r := range results {
+	for i, r := range results {
 		if err := r.check(id); err != nil {
 			return nil, err
 		}
-		if slices.Contains(keys, headPrefix+r.Name) {
+		if slices.ContainsFunc(results[:i], func(other Result) bool { return other.Name == r.Name }) {
 			return nil, errs.Invalid.Errorf("two results are both named %s", r.Name)
 		}
-		keys = append(keys, headPrefix+r.Name)
 	}
 	shared := commonOf(results)
 	var parent HoldingID // of the common parts
@@ -120,17 +119,7 @@ func (s *Store) Publish(ctx context.Context, owner string, results []Result, con
 	var refused []catalog.Cond // our own conditions in the last try
 	var verified int64         // the epoch in which the copies were last known good
 	turn := s.turnOf(caller)
-	err := s.UntilCommitted(ctx, func() error {
-		if refused != nil {
-			if err := turn.await(ctx); err != nil {
-				return err
-			}
-		}
-		ctx := s.expectingLatest(ctx, results)
-		entries, err := s.getMany(ctx, keys...)
-		if err != nil {
-			return err
-		}
+	try := func(ctx context.Context, entries []catalog.Entry) error {
 		live, epoch, restored, limit, progress, heads := entries[0], entries[1], entries[2], entries[3], entries[4], entries[5:]
 		//guard:publish-live live.Rev == 0
 		if live.Rev == 0 {
@@ -206,6 +195,25 @@ func (s *Store) Publish(ctx context.Context, owner string, results []Result, con
 		}
 		//guard:publish-callers conds
 		return s.Commit(ctx, slices.Concat(ours, conds), all...)
+	}
+	early := readSoon(ctx, keys)
+	err := s.UntilCommitted(ctx, func() error {
+		if entries := early; entries != nil {
+			if err := try(ctx, entries); !mayBeStale(err) {
+				return err
+			}
+			early, refused = nil, nil
+		} else if refused != nil {
+			if err := turn.await(ctx); err != nil {
+				return err
+			}
+		}
+		ctx := s.expectingLatest(ctx, results)
+		entries, err := s.getMany(ctx, keys...)
+		if err != nil {
+			return err
+		}
+		return try(ctx, entries)
 	})
 	if err != nil {
 		turn.leave(ctx)
@@ -215,6 +223,16 @@ func (s *Store) Publish(ctx context.Context, owner string, results []Result, con
 		s.noteLatest(r.Name, versions[i])
 	}
 	return versions, nil
+}
+
+// publishKeys returns those that Publish reads first.
+func publishKeys(owner string, results []Result) []string {
+	id, caller := replica.OwnerID(owner), ""
+	var heads []string
+	for _, r := range results {
+		caller, heads = r.Caller.Name, append(heads, headPrefix+r.Name)
+	}
+	return append([]string{LiveKey(id), EpochKey, catalog.RestoredKey, quotaPrefix + caller, progressOf(id).Key(holding.Prefix)}, heads...)
 }
 
 // chargesOf returns the bytes that some results add to each owner's, given the heads of their names.
