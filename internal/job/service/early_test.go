@@ -4,31 +4,40 @@ import (
 	"net/http"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/memnet"
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
 )
 
-func TestWorkersThatJoinBeforeAJobHasADriverAreNotAskedAgain(t *testing.T) {
+func TestWorkersJoinOnceBeforeAJobIsEnteredAndForgetOneThatIsNot(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		c := newCluster(t, 3, smallMemory)
-		var joins, early atomic.Int32
+		c.verify(0, c.wait(0, c.submit(c.request()).ID)) // by whose end there is an admitter
+		admitter, _ := c.nodes[0].Members.Leader(admission)
+		via := (admitter + 1) % 3
+		var joins atomic.Int32
 		c.on(worker.JoinPath, func(_ int, w http.ResponseWriter, r *http.Request, next http.Handler) {
-			if joins.Add(1); c.driving(orderIn(r).Run.Job) == nil {
-				early.Add(1)
-			}
+			joins.Add(1)
 			next.ServeHTTP(w, r)
 		})
 		request := c.request()
-		request.Width = 3
-		c.verify(0, c.wait(0, c.submit(request).ID)) // by whose end there is an admitter
-		admitter, _ := c.nodes[0].Members.Leader(admission)
-		joins.Store(0)
-		early.Store(0)
-		job, err := c.nodes[(admitter+1)%3].Submit(t.Context(), alice, request)
+		request.Width, request.Key = 3, "once"
+		job, err := c.nodes[via].Submit(t.Context(), alice, request)
 		c.must(err)
-		if c.verify(0, c.wait(0, job.ID)); joins.Load() != 3 || early.Load() == 0 {
-			t.Errorf("%d joins, of which %d were early", joins.Load(), early.Load())
+		if job = c.wait(via, job.ID); job.Error != nil || joins.Load() != 3 {
+			t.Errorf("%d joins; %v", joins.Load(), job.Error)
+		}
+
+		again, err := c.nodes[via].Submit(t.Context(), alice, request) // whose key is found to be in use only by its commit
+		c.must(err)
+		if time.Sleep(time.Minute); again.ID != job.ID || joins.Load() != 6 {
+			t.Errorf("job %s was repeated as %s, with %d joins in all", job.ID, again.ID, joins.Load())
+		}
+		for node, s := range c.nodes {
+			if s.Monitor.Usage().Enlisted > 0 {
+				t.Errorf("node %d still has a run", node)
+			}
 		}
 	})
 }

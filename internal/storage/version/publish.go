@@ -198,8 +198,8 @@ func (s *Store) Publish(ctx context.Context, owner string, results []Result, con
 	}
 	early := readSoon(ctx, keys)
 	err := s.UntilCommitted(ctx, func() error {
-		if entries := early; entries != nil {
-			if err := try(ctx, entries); !mayBeStale(err) {
+		if early != nil {
+			if err := try(early.ctx, early.entries); !mayBeStale(err) {
 				return err
 			}
 			early, refused = nil, nil

@@ -16,6 +16,7 @@ type soonKey struct{}
 
 // soon is such a read.
 type soon struct {
+	ctx     context.Context // which has read ahead for the rest of the first try
 	keys    []string
 	done    chan struct{} // guards entries
 	entries []catalog.Entry
@@ -23,10 +24,10 @@ type soon struct {
 
 // PublishingSoon begins the first read of a Publish, which must be given the context that it returns. The results need only their names and callers.
 func (s *Store) PublishingSoon(ctx context.Context, owner string, results []Result) context.Context {
-	read := &soon{keys: publishKeys(owner, results), done: make(chan struct{})}
+	read := &soon{ctx: s.expectingLatest(ctx, results), keys: publishKeys(owner, results), done: make(chan struct{})}
 	go func() {
 		defer close(read.done)
-		if entries, err := s.getMany(ctx, read.keys...); err == nil { // or else Publish reads for itself
+		if entries, err := s.getMany(read.ctx, read.keys...); err == nil { // or else Publish reads for itself
 			read.entries = entries
 		}
 	}()
@@ -34,13 +35,15 @@ func (s *Store) PublishingSoon(ctx context.Context, owner string, results []Resu
 }
 
 // readSoon returns what PublishingSoon has read of some keys, or nil.
-func readSoon(ctx context.Context, keys []string) []catalog.Entry {
+func readSoon(ctx context.Context, keys []string) *soon {
 	read, ok := ctx.Value(soonKey{}).(*soon)
 	if !ok || !slices.Equal(read.keys, keys) {
 		return nil
 	}
-	<-read.done // it has the same context
-	return read.entries
+	if <-read.done; read.entries == nil { // it has the same context, so this wait ends with that
+		return nil
+	}
+	return read
 }
 
 // mayBeStale reports whether a refusal, or a lost race, may be due only to the age of what was read.
