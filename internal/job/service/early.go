@@ -3,8 +3,10 @@ package service
 import (
 	"context"
 	"reflect"
+	"slices"
 	"time"
 
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
 )
 
@@ -27,10 +29,27 @@ type earlyJoin struct {
 	err     error
 }
 
-// joinEarly asks the nodes of a job's plan to join. The driver must have nothing to add to the record before it would ask them.
-func (s *Service) joinEarly(r *record) {
+// earlyWorkers returns the nodes that a job's driver will ask first. It returns none if that
+// is another node, or has something to add to the record before it asks.
+func (s *Service) earlyWorkers(r *record, problem worker.Problem) []int {
+	program, err := problem.Program(r.Plan.Method, r.Plan.Shape)
+	if err != nil || r.Driver != s.Peers.Self() || problem.Recipe.NeedsDelays() {
+		return nil
+	}
+	nodes := slices.Clone(r.Plan.Nodes)
+	if slices.ContainsFunc(program.Stages(), func(stage flow.Stage) bool { return stage.AtData }) {
+		spared := s.Spared()
+		problem.Homes = problem.HomesOn(r.Plan.Homes)
+		nodes = append(nodes, slices.DeleteFunc(holders(pieces(&problem)), func(node int) bool { return slices.Contains(spared, node) })...)
+	}
+	slices.Sort(nodes)
+	return slices.DeleteFunc(slices.Compact(nodes), func(node int) bool { return !s.reachable(node) })
+}
+
+// joinEarly asks some nodes to join a job that is not yet in the catalog.
+func (s *Service) joinEarly(r *record, nodes []int) {
 	request := (&run{driver: &driver{Service: s, record: r, epoch: r.Epoch}}).joinRequest(false)
-	for _, node := range r.Plan.Nodes {
+	for _, node := range nodes {
 		ctx, cancel := context.WithCancel(r.hurry(s.life))
 		key, e := earlyKey{request.Run, node}, &earlyJoin{request: request, cancel: cancel, done: make(chan struct{})}
 		s.earlyJoins.Store(key, e)

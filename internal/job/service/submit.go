@@ -71,7 +71,7 @@ type draft struct {
 	explanation api.Explanation
 	uses        uses   // of its input, with this job
 	fillCache   func() // begins to fill any that it has opened
-	joinsEarly  bool
+	earlyNodes  []int  // see early.go
 	keyIsNew    catalog.Cond
 }
 
@@ -178,7 +178,7 @@ func (s *Service) draft(ctx context.Context, caller api.Caller, request api.JobR
 		d.start(v.Started)
 		if d.Driver, d.Grant = v.Driver, v.Grant; choice.Placement != plan.Rebalance {
 			d.nextRun()
-			d.joinsEarly = d.Driver == s.Peers.Self() && !problem.Recipe.NeedsDelays()
+			d.earlyNodes = s.earlyWorkers(d.record, *problem)
 		}
 	}
 	return d, nil
@@ -258,9 +258,7 @@ func (s *Service) enqueue(ctx context.Context, d *draft) error {
 		//guard:submit-key-new catalog.Cond{Key: key}
 		conds, ops = append(conds, catalog.Cond{Key: key}, d.keyIsNew), append(ops, catalog.Put(key, []byte(d.ID)))
 	}
-	if d.joinsEarly {
-		s.joinEarly(d.record)
-	}
+	s.joinEarly(d.record, d.earlyNodes)
 	rev, err := s.Catalog.Commit(ctx, conds, ops...)
 	if err == nil && d.State == api.Running && d.Driver == s.Peers.Self() {
 		own := *d.record
