@@ -88,7 +88,9 @@ func (to *peer) findAstray(calls map[string]*call) {
 			disowned = nil
 		}
 	}
-	if path := astrayPath + "?" + query.Encode(); !to.probe(to.line, to.from.timeouts().Tick, path, read) {
+	path, received := astrayPath+"?"+query.Encode(), to.line.received()
+	// If the line has been busy, the answer is behind a long reply. Its handler has ended, but it has not gone astray.
+	if !to.probe(to.line, to.from.timeouts().Tick, path, read) && to.line.received() == received {
 		to.probe(to.spare, to.from.silence(), path, read)
 	}
 	var lost []*call

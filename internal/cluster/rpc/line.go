@@ -14,6 +14,9 @@ import (
 // maxCalls bounds the calls that are open on one line. It is never reached.
 const maxCalls = 1 << 16
 
+// longCall is the longest request that is sent on a line. Those behind it wait, and until it has all come its peer does not have it in hand.
+const longCall = 32 << 10
+
 // multiplexed is HTTP/2 as net/http must see it: the TLS is inside conn.
 func multiplexed() *http.Protocols {
 	var p http.Protocols
@@ -124,6 +127,18 @@ func (l *line) isOpen() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.current != nil && !l.current.dialling() && l.current.err == nil
+}
+
+// received returns a count that grows as bytes come on a node's line.
+func (l *line) received() int64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if d := l.current; d != nil && !d.dialling() {
+		if t, ok := d.conn.(*trunk); ok {
+			return t.out.out.conn.socket.reads.Load()
+		}
+	}
+	return 0
 }
 
 // drop closes a connection, unless it has been replaced.

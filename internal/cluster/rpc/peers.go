@@ -144,7 +144,11 @@ func (p *Peers) Call(ctx context.Context, node int, path string, in, out any) er
 	if err != nil {
 		return err
 	}
-	reply, err := p.do(ctx, p.peer(node).line, node, http.MethodPost, path, joined(request))
+	var via http.RoundTripper = p.peer(node).line
+	if len(request) > longCall {
+		via = p.peer(node).transport
+	}
+	reply, err := p.do(ctx, via, node, http.MethodPost, path, joined(request))
 	if err != nil {
 		return err
 	}

@@ -42,6 +42,7 @@ type socket struct {
 	net.Conn
 	raw   syscall.RawConn // nil if the connection is not the kernel's
 	heard *hearing
+	reads atomic.Int64 // that have brought bytes
 
 	in     *[batchRoom]byte // TLS reads one at a time
 	unread []byte
@@ -79,6 +80,7 @@ func (s *socket) Read(p []byte) (int, error) {
 	if s.raw == nil {
 		n, err := s.Conn.Read(p)
 		if n > 0 {
+			s.reads.Add(1)
 			s.heard.note()
 		}
 		return n, err
@@ -121,6 +123,7 @@ func (s *socket) fill() error {
 	if len(s.unread) == 0 {
 		return io.EOF
 	}
+	s.reads.Add(1)
 	s.heard.note()
 	return nil
 }

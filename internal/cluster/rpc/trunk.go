@@ -79,8 +79,6 @@ func (t *trunk) RoundTrip(r *http.Request) (*http.Response, error) {
 	h, answer := requestHead(r), make(chan message, 1)
 	if err := r.Context().Err(); err != nil {
 		return nil, err
-	} else if h.size > maxMessage {
-		return nil, errors.New("the request is too long")
 	}
 	t.mu.Lock()
 	if err := t.mu.err; err != nil {

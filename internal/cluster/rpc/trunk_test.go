@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -22,13 +23,13 @@ func patient() timeouts.Table { return timeouts.Table{Tick: time.Minute} }
 func TestCallsOfAllSizesAtOnceEachGetTheirOwnReply(t *testing.T) {
 	nodes := rpctest.New(t, 2)
 	nodes[0].Among(patient)
-	nodes[1].Mux.Handle("POST /node/echo", rpc.JSON(func(_ context.Context, text string) (string, error) { return text, nil }))
+	nodes[1].Mux.Handle("POST /node/echo", rpc.JSON(func(_ context.Context, text string) (string, error) { return text + text + text + text, nil }))
 	var calls errgroup.Group
-	for i := range 8 * 22 {
+	for i := range 8 * 18 {
 		calls.Go(func() error {
-			want, got := strings.Repeat(string(rune('a'+i/22)), 1<<(i%22)), ""
+			want, got := strings.Repeat(string(rune('a'+i/18)), 1<<(i%18)), ""
 			err := nodes[0].Call(t.Context(), 1, "/node/echo", want, &got)
-			if got != want {
+			if got != strings.Repeat(want, 4) {
 				t.Errorf("sent %d bytes, and got %d others", len(want), len(got))
 			}
 			return err
@@ -56,9 +57,9 @@ func TestCallsToAPeerThatReadsNothingEndWhenTheyAreCancelled(t *testing.T) {
 			<-t.Context().Done()
 		}
 	}()
-	for range 200 {
-		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Millisecond)
-		if err := nodes[0].Call(ctx, 1, "/node/any", make([]byte, 64<<10), nil); !errors.Is(err, context.DeadlineExceeded) {
+	for range 600 {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+		if err := nodes[0].Call(ctx, 1, "/node/any", make([]byte, 20<<10), nil); !errors.Is(err, context.DeadlineExceeded) {
 			t.Fatal(err)
 		}
 		cancel()
@@ -78,4 +79,49 @@ func TestUnusedConnectionsAreClosed(t *testing.T) {
 			}
 		}
 	})
+}
+
+// A message on a trunk is unknown to its reader until all of it has come.
+func TestALongMessageOnASlowLinkIsNotTakenToHaveGoneAstray(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		nodes, long := rpctest.New(t, 2), strings.Repeat("a", 1<<20)
+		var calls atomic.Int32
+		nodes[1].Mux.Handle("POST /node/swap", rpc.JSON(func(_ context.Context, text string) (string, error) {
+			calls.Add(1)
+			return long[len(text):], nil
+		}))
+		nodes[0].Over(func(ctx context.Context, addr string) (net.Conn, error) {
+			near, far := net.Pipe()
+			c, err := memnet.Of(t).Dial(ctx, addr)
+			if err == nil {
+				go trickle(c, far)
+				go trickle(far, c)
+			}
+			return near, err
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		for i, text := range []string{long, ""} {
+			var got string
+			if err := nodes[0].Call(ctx, 1, "/node/swap", text, &got); err != nil || got+text != long || int(calls.Load()) != i+1 {
+				t.Errorf("a request of %d bytes got %d, after %d calls in all: %v", len(text), len(got), calls.Load(), err)
+			}
+		}
+	})
+}
+
+// trickle carries 100 KB a second.
+func trickle(to, from net.Conn) {
+	defer to.Close()
+	defer from.Close()
+	for buffer := make([]byte, 4000); ; {
+		n, err := from.Read(buffer)
+		if err == nil {
+			time.Sleep(time.Duration(n) * 10 * time.Microsecond)
+			_, err = to.Write(buffer[:n])
+		}
+		if err != nil {
+			return
+		}
+	}
 }
