@@ -21,6 +21,9 @@ Handlers and `Peers` are as they were, and clients still speak HTTP.
 
 A reply's writes are gathered into batches below the handler, so tiles are no longer copied into a buffer first. A node of an earlier release now seems out of reach, where it gave 404 or an answer. It could not join in either case.
 
+The first version sent a long message on a slow link again for ever: it was not yet in hand at the other end, and so seemed to have gone astray. No test had one. Requests over 32 KiB take pipes, and a line that is bringing bytes is not doubted.
+A long reply still holds up the replies behind it, which HTTP/2 would interleave.
+
 **TLS sessions are resumed,** which leaves a handshake its key exchange but no signatures. **Requests for tiles** are not JSON.
 
 **The collector** ran 386 times in 32 s, over heaps of some 20 MB. Allocation was spread over hundreds of places, none above 4%, so it was not worth chasing.

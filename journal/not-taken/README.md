@@ -27,3 +27,4 @@
 | `cheaper-verdicts.diff` | 7ae9a93a | a search judges a giant pulse's candidates in two thirds of the processor time ([giant pulses](../bugs/giant-pulses-slowed-a-search.md)) |
 | `last-copies-borrow-the-room.diff` | 63017046 | last copies fill the disks while their rack is away, and give that back ([last copies](../bugs/last-copies-left-room-for-jobs.md)) |
 | `loops-that-wake-together.diff` | 02836775 | polling loops that wake at the multiples of their periods ([a thousand nodes](../a-thousand-nodes.md)) |
+| `thread-and-tcp-switches.diff` | d39257e0 | Go's processors, its monitor thread and TCP's congestion control, set from a file while nodes run ([what is not arithmetic](../what-is-not-arithmetic.md)) |
