@@ -326,7 +326,7 @@ func (d *driver) try(ctx context.Context) (err error) {
 	if d.record.Plan.Shape.Passes != nil {
 		run = d.runSections
 	} else {
-		ctx = d.Store.Versions.PublishingSoon(ctx, d.record.writer(), d.record.named(d.problem))
+		ctx = d.Store.PublishingSoon(ctx, d.record.writer(), d.record.named(d.problem))
 	}
 	made, err := run(ctx, program)
 	if err != nil {

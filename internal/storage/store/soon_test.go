@@ -36,7 +36,7 @@ func TestAPublishThatReadEarlyHeedsWhatHasChangedSince(t *testing.T) {
 				test.before(c)
 				ctx, cancel := context.WithCancel(c.ctx)
 				defer cancel()
-				ctx = c.stores[0].Versions.PublishingSoon(ctx, "job", results)
+				ctx = c.stores[0].PublishingSoon(ctx, "job", results)
 				time.Sleep(time.Second) // on the virtual clock, which moves once the read is done
 				test.after(c)
 				versions, err := c.stores[0].Publish(ctx, "job", results, nil, nil)
