@@ -12,10 +12,13 @@ import (
 
 type dueKey struct{}
 
+// AfterAllJobs is the deadline of work that is no job's, and goes behind them all.
+var AfterAllJobs = time.Date(2200, time.January, 1, 0, 0, 0, 0, time.UTC)
+
 // WithDue returns a context for the work of a job with some deadline. Disks and links
 // serve the earliest first. Deadlines are only compared with each other, never with a clock.
 func WithDue(ctx context.Context, due time.Time) context.Context {
-	if !due.IsZero() {
+	if !due.IsZero() && due.Before(AfterAllJobs) {
 		machineOf(ctx).lastJob.Store(new(monotonic.Now()))
 	}
 	return context.WithValue(ctx, dueKey{}, due)

@@ -14,7 +14,7 @@ import (
 const (
 	// leastGain is how many times quicker a cache must make jobs, with their shares of its filling, to be worth its room.
 	leastGain = 1.05
-	// A ring is dealt afresh once a new one would have staleRing times as many nodes as it has up.
+	// A ring is dealt afresh once a new one would have staleRing times as many nodes as it has up, and one more.
 	staleRing = 1.25
 )
 
@@ -77,8 +77,11 @@ func (s *Planner) Alternatives(ctx context.Context) (*Alternatives, error) {
 		return plain, ctx.Err()
 	}
 	s.rival = &through
-	fill, reuses := through.fill.Seconds, float64(s.request.Caching.Reuses)
-	if (cached.Length()-fill*reuses/(1+reuses))*leastGain >= plain.Length()+s.hotSpot() {
+	fill, reuses, without := through.fill.Seconds, float64(s.request.Caching.Reuses), plain.Length()
+	if s.request.Uses > 0 && reuses > 0 { // its jobs may well meet
+		without += s.hotSpot()
+	}
+	if (cached.Length()-fill*reuses/(1+reuses))*leastGain >= without {
 		return plain, nil
 	}
 	// Rows that have to move do so once, by way of the cache. If they need not, it fills behind the job.
@@ -105,14 +108,20 @@ func (s *Planner) weighKeeping() {
 	}
 }
 
-// hotSpot returns the seconds for which a job on a popular input holds up the next, at its busiest holder. Readers ask that for half of its rows.
+// hotSpot returns the seconds for which one job holds up the next at the input's busiest holder. Readers ask that for half of its rows.
 func (s *Planner) hotSpot() float64 {
 	in := s.stored
-	if s.request.Uses == 0 || s.request.Caching.Reuses == 0 {
-		return 0
-	}
 	busiest := slices.Index(in.held, slices.Max(in.held))
 	return max(0, in.held[busiest]/2-1/float64(len(s.nodes))) * in.bytes * s.nodes[busiest].sending()
+}
+
+// OpenAhead is Opened for a packed signal that has had no job. It returns nil unless one would be held up for longer than any job takes.
+func (s *Planner) OpenAhead() (ring []int, seconds float64) {
+	if ring = s.newRing(); s.oneMachine || !s.isPacked(len(ring)) || s.hotSpot() < s.overhead {
+		return nil, 0
+	}
+	s.readThrough(ring)
+	return ring, s.fill.Seconds
 }
 
 // ringToUse returns the input's ring, or one that it could be given, or nil.
@@ -120,12 +129,12 @@ func (s *Planner) ringToUse() []int {
 	if !s.mayCache {
 		return nil
 	}
-	fresh, c := s.NewRing(), &s.request.Caching
+	fresh, c := s.newRing(), &s.request.Caching
 	if fresh == nil && !s.mustCache && !s.liesBadly(len(c.Ring)) {
 		return nil
 	}
 	up := slices.DeleteFunc(slices.Clone(c.Ring), func(id int) bool { _, up := s.index[id]; return !up })
-	if len(up) > 0 && staleRing*float64(len(up)) > float64(len(fresh)) {
+	if len(up) > 0 && staleRing*float64(len(up)+1) > float64(len(fresh)) {
 		return c.Ring
 	}
 	return fresh
@@ -140,8 +149,8 @@ func (s *Planner) isPacked(nodes int) bool {
 // liesBadly reports whether a cache on so many nodes could help: the input is packed, or has no second copies for twins.
 func (s *Planner) liesBadly(nodes int) bool { return s.isPacked(nodes) || s.stored.isLone() }
 
-// NewRing returns the nodes for a new cache of the input, or nil if it needs none or there is no room.
-func (s *Planner) NewRing() []int {
+// newRing returns the nodes for a new cache of the input, or nil if it needs none or there is no room.
+func (s *Planner) newRing() []int {
 	c, in := &s.request.Caching, s.stored
 	var fit []int
 	for k := range s.nodes { // neighbours, which have connections to each other
@@ -158,15 +167,19 @@ func (s *Planner) NewRing() []int {
 	}
 	busy := func(i int) int { return int(min(1, in.held[i]*float64(width)/4)) } // with sending, so they come last
 	fit = slices.SortedStableFunc(slices.Values(fit), func(a, b int) int { return busy(a) - busy(b) })
-	ring, racks := make([]int, width), s.request.Racks
-	for k := range ring {
-		ring[k] = s.nodes[fit[k]].id
+	return s.racksApart(fit[:width])
+}
+
+// racksApart returns the ids of some nodes, with each rack's spread evenly among the rest. A piece's homes make its twins, which must be in different racks.
+func (s *Planner) racksApart(nodes []int) []int {
+	racks, counts, turn := s.request.Racks, map[string]float64{}, map[int]float64{}
+	ring := make([]int, len(nodes))
+	for k, i := range nodes {
+		id := s.nodes[i].id
+		ring[k], turn[id] = id, counts[racks[id]]+0.5
+		counts[racks[id]]++
 	}
-	for k := 1; k < width; k++ { // a piece's homes make its twins, which must be in different racks
-		if j := slices.IndexFunc(ring[k:], func(id int) bool { return racks[id] == "" || racks[id] != racks[ring[k-1]] }); j > 0 {
-			ring[k], ring[k+j] = ring[k+j], ring[k]
-		}
-	}
+	slices.SortStableFunc(ring, func(a, b int) int { return cmp.Compare(turn[a]/counts[racks[a]], turn[b]/counts[racks[b]]) })
 	return ring
 }
 

@@ -270,22 +270,3 @@ func TestATransposeOnALargeClusterMeetsFewNodes(t *testing.T) {
 		}
 	}
 }
-
-func TestACacheIsFilledOnlyWhereThatPays(t *testing.T) {
-	for name, c := range map[string]struct {
-		job  job
-		uses int
-		want bool
-	}{
-		"even and popular":      {evenJob, 9, false},
-		"folded once":           {foldedJob, 0, false},
-		"folded, and often":     {foldedJob, 19, true},
-		"packed, and often too": {packedJob, 3, true},
-	} {
-		r := c.job.on(machines(75), Blocks)
-		r.Caching.Least, r.Fixed, r.Uses, r.Caching.Reuses = 1, true, c.uses, c.uses
-		if _, e, _ := best(r); e.WillCacheOn > 0 != c.want {
-			t.Errorf("%s:\n%s", name, e.Text())
-		}
-	}
-}

@@ -1,11 +1,19 @@
 package service
 
 import (
+	"context"
+	"log/slog"
+	"slices"
+
 	"github.com/zeebo/xxh3"
 
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/load"
 	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 )
 
@@ -40,14 +48,54 @@ func caching(problem *worker.Problem, nodes []load.Report) plan.Caching {
 	}
 }
 
-// fillCache has a ring of nodes fetch all that a job reads, and does not wait for that.
-func (s *Service) fillCache(problem *worker.Problem, ring []int) {
-	if ring == nil {
-		return
-	}
+// fillCache has a ring of nodes fetch all that a job reads. See replica.Store.FillCaches.
+func (s *Service) fillCache(problem *worker.Problem, ring []int, awaited bool) {
 	var pieces []replica.Piece
 	for _, listed := range problem.Listed {
 		pieces = append(pieces, listed.Pieces...)
 	}
-	go s.Store.Files.FillCaches(s.life, problem.HomesOn(ring), pieces)
+	ctx, cancel := context.WithTimeout(s.life, replica.CacheLasts)
+	defer cancel()
+	s.Store.Files.FillCaches(ctx, problem.HomesOn(ring), pieces, awaited)
+}
+
+// CacheAhead begins to cache a recording that has just been closed, if it is packed, so that its first jobs find it spread.
+func (s *Service) CacheAhead(sig api.Signal) {
+	if !placement.ByHand(&sig) { // it lies evenly
+		return
+	}
+	go func() {
+		if err := s.cacheAhead(s.life, sig.Ref()); err != nil {
+			slog.Debug("a recording was not cached", "signal", sig.Ref(), "cause", err)
+		}
+	}()
+}
+
+func (s *Service) cacheAhead(ctx context.Context, ref signal.Ref) error {
+	input, err := s.Store.Peek(ctx, ref.String())
+	if err != nil {
+		return err
+	}
+	problem, err := worker.ListAll(ctx, input)
+	// Each append would move all the earlier rows again.
+	if err != nil || slices.ContainsFunc(problem.Listed[0].Pieces, func(p replica.Piece) bool { return p.Scan > 0 }) {
+		return err
+	}
+	ask := plan.Request{Racks: s.racks(), Pieces: pieces(problem)}
+	s.describeNodes(ctx, &ask, problem)
+	planner, err := plan.New(ask)
+	if err != nil {
+		return err
+	}
+	ring, seconds := planner.OpenAhead()
+	if ring == nil {
+		return nil
+	}
+	now := s.Clock.Now()
+	unused := uses{Last: now}.cachedOn(ring, seconds)
+	if _, err := s.Catalog.Commit(ctx, []catalog.Cond{{Key: usesKey(ref)}}, catalog.PutJSON(usesKey(ref), unused).IfRoom()); err != nil {
+		return err // as when a job has come first
+	}
+	s.fillCache(problem, ring, false)
+	return nil
 }

@@ -1,11 +1,13 @@
 package service
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"net/http"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -18,6 +20,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/load"
 	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
 
@@ -49,6 +52,95 @@ func TestAnotherUsersJobCachesAPlacedSignalAndLeavesItThere(t *testing.T) {
 		}
 		if !s.Store.Files.EmptyCaches(ctx) {
 			t.Error("the jobs have left nothing in any cache")
+		}
+	})
+}
+
+// countedReply adds up the bytes of a reply.
+type countedReply struct {
+	http.ResponseWriter
+	bytes *atomic.Int64
+}
+
+func (r countedReply) Write(p []byte) (int, error) {
+	r.bytes.Add(int64(len(p)))
+	return r.ResponseWriter.Write(p)
+}
+
+// packedCluster returns seven nodes with an input of so many samples packed on two, and a count of the bytes of rows that those have sent.
+func packedCluster(t *testing.T, samples int64) (c *testCluster, raw api.Signal, sent *atomic.Int64) {
+	c, sent = newCluster(t, 7, 64<<20), new(atomic.Int64)
+	c.input.Meta.Samples, c.input.Data = samples, bytes.Repeat(c.input.Data, 8)[:2*samples]
+	c.record("packed")
+	packed := api.Distribution{OnSegments: []int{1}, Mirrors: api.Paired}
+	_, err := c.nodes[0].Store.Redistribute(t.Context(), alice, api.RedistributeRequest{Signal: "packed", Distribution: packed})
+	c.must(err)
+	input, err := c.nodes[0].Store.Peek(t.Context(), "packed")
+	c.must(err)
+	problem, err := worker.ListAll(t.Context(), input)
+	c.must(err)
+	c.on("/replica/get", func(node int, w http.ResponseWriter, r *http.Request, next http.Handler) {
+		if replica.OnNode(problem.Listed[0].Pieces[0].Copies, node) {
+			w = countedReply{w, sent}
+		}
+		next.ServeHTTP(w, r)
+	})
+	return c, input.Signal, sent
+}
+
+// burst has each node take a narrow job at the same moment, and waits for them all.
+func (c *testCluster) burst(name, placement string, nodes ...int) {
+	var jobs sync.WaitGroup
+	for _, node := range nodes {
+		jobs.Go(func() {
+			request := c.request()
+			request.Into, request.Method, request.DMs = name+strconv.Itoa(node), "subbands", []float64{1}
+			request.Input, request.Placement, request.Width = "packed", placement, 1+node%2
+			job, err := c.nodes[node].Submit(c.t.Context(), api.Caller{Name: request.Into}, request)
+			if err == nil {
+				job, err = c.nodes[node].Wait(c.t.Context(), job.ID, time.Minute)
+			}
+			if err != nil || job.State != api.Done || job.Placement != plan.Cache {
+				c.t.Errorf("a job placed by %s is %s: %v", job.Placement, job.State, err)
+			}
+		})
+	}
+	jobs.Wait()
+}
+
+func TestEachPieceLeavesItsHoldersOnceForABurstAndTheCacheOutlastsTheAdmitter(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		c, _, sent := packedCluster(t, 1<<20)
+		size := int64(len(c.input.Data))
+		if c.burst("cold", plan.Cache, 0, 2, 3, 4, 5, 6); sent.Load() > size+size/8 {
+			t.Errorf("the holders sent %d bytes of a recording of %d", sent.Load(), size)
+		}
+		admitter, _ := c.nodes[0].Members.Leader(admission)
+		other := (admitter + 1) % len(c.nodes)
+		c.kill(admitter)
+		c.await("another node admits", func() bool {
+			node, ok := c.nodes[other].Members.Leader(admission)
+			return ok && node != admitter
+		})
+		sent.Store(0)
+		if c.burst("warm", plan.Auto, other); sent.Load() > size/8 {
+			t.Errorf("under the next admitter, the holders sent %d bytes", sent.Load())
+		}
+	})
+}
+
+func TestAPackedRecordingIsCachedBeforeItsFirstJob(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		c, packed, sent := packedCluster(t, 1<<23)
+		c.must(c.nodes[0].cacheAhead(t.Context(), packed.Ref()))
+		if size := int64(len(c.input.Data)); sent.Load() < size/2 || sent.Load() > size {
+			t.Errorf("the holders sent %d bytes of %d", sent.Load(), size)
+		}
+		request := c.request()
+		request.Input, request.Method, request.Width = "packed", "subbands", 0
+		e, err := c.nodes[3].Explain(t.Context(), alice, request)
+		if c.must(err); e.CachedOn != len(c.nodes) || e.WillCacheOn != 0 {
+			t.Errorf("its first job is planned so:\n%s", e.Text())
 		}
 	})
 }

@@ -163,7 +163,7 @@ func (s *Service) pruneUses(ctx context.Context, now time.Time) error {
 	var ops []catalog.Op
 	for _, entry := range counts {
 		var u uses
-		if entry.Decode(&u) != nil || u.recent(now) == 0 {
+		if entry.Decode(&u) != nil || now.Sub(u.Last) > usesSpan {
 			ops = append(ops, catalog.Delete(entry.Key))
 		}
 	}

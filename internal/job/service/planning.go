@@ -47,13 +47,18 @@ func (s *Service) planRequest(ctx context.Context, r *record, problem *worker.Pr
 	ask.Checkpoints, ask.Shared = r.Request.Checkpoint > 0, problem.Recipe.SharedBytes()
 	ask.AnyWidth = method.AnyWidth(problem.Recipe)
 	ask.Fixed = version.MayRebalance(r.Caller, problem.Inputs[0].Signal, false) != nil
-	s.copyPicture(ctx)
-	ask.Nodes, ask.Spared = s.Picture.Cached(s.up()), s.Spared()
-	ask.Caching = caching(problem, ask.Nodes)
+	s.describeNodes(ctx, &ask, problem)
 	if ask.Width <= len(s.Members.Nodes()) { // a node that is down costs time, and not the job
 		ask.Width = min(ask.Width, len(ask.Nodes))
 	}
 	return ask
+}
+
+// describeNodes adds the nodes to a request, and the room that they have to cache its input.
+func (s *Service) describeNodes(ctx context.Context, ask *plan.Request, problem *worker.Problem) {
+	s.copyPicture(ctx)
+	ask.Nodes, ask.Spared = s.Picture.Cached(s.up()), s.Spared()
+	ask.Caching = caching(problem, ask.Nodes)
 }
 
 // copyPicture catches up with the cluster's load, unless that has just been done.

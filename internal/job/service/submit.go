@@ -50,7 +50,9 @@ func (s *Service) Submit(ctx context.Context, caller api.Caller, request api.Job
 		var d *draft
 		if d, err = s.draft(ctx, caller, request, toQueue); err == nil {
 			if err = s.enqueue(ctx, d); err == nil {
-				d.fillCache()
+				if d.fillCache != nil {
+					go d.fillCache()
+				}
 				return d.Job, nil
 			}
 		}
@@ -70,7 +72,7 @@ type draft struct {
 	*record
 	explanation api.Explanation
 	uses        uses   // of its input, with this job
-	fillCache   func() // begins to fill any that it has opened
+	fillCache   func() // nil unless it has opened one
 	earlyNodes  []int  // see early.go
 	keyIsNew    catalog.Cond
 }
@@ -155,8 +157,11 @@ func (s *Service) draft(ctx context.Context, caller api.Caller, request api.JobR
 	if err := cmp.Or(reads.Wait(), err); err != nil {
 		return nil, err
 	}
-	opened, _ := planner.Opened()
-	d.uses, d.fillCache = d.uses.after(planner, now), func() { s.fillCache(problem, opened) }
+	d.uses = d.uses.after(planner, now)
+	if ring, _ := planner.Opened(); ring != nil {
+		awaited := d.Alternatives.Cache != nil
+		d.fillCache = func() { s.fillCache(problem, ring, awaited) }
+	}
 	v, err := s.offer(ctx, d.record, why)
 	if err != nil {
 		return nil, err

@@ -46,10 +46,15 @@ func (u uses) after(planner *plan.Planner, now time.Time) uses {
 	if !u.isHot(now) {
 		u.Ring, u.Filled = nil, time.Time{}
 	}
-	if ring, seconds := planner.Opened(); ring != nil {
-		u.Ring, u.Filled = ring, now.Add(time.Duration(seconds*float64(time.Second)))
-	}
 	u.Count, u.Last = u.recent(now)+1, now
+	return u.cachedOn(planner.Opened())
+}
+
+// cachedOn enters a cache that has just begun to fill, unless its ring is nil.
+func (u uses) cachedOn(ring []int, seconds float64) uses {
+	if ring != nil {
+		u.Ring, u.Filled = ring, u.Last.Add(time.Duration(seconds*float64(time.Second)))
+	}
 	return u
 }
 

@@ -43,7 +43,7 @@ func (s *services) publicRoutes() {
 	s.forUsers("POST /v1/seal", withBody(s.store.Seal), body)
 	s.forUsers("POST /v1/ingest", urgently(withBody(asIngestStep(s.store.BeginIngest))), body)
 	s.forUsers("POST /v1/ingest/batch", urgently(s.putBatch), body, "crc32", "line_crc32")
-	s.forUsers("POST /v1/ingest/close", withBody(asIngestStep(s.store.CloseIngest)), body)
+	s.forUsers("POST /v1/ingest/close", withBody(asIngestStep(s.closeIngest)), body)
 	s.forUsers("GET /v1/dump", s.listDump, "name", "held", "from")
 	s.forUsers("GET /v1/dump/part", urgently(s.sendDumpPart), "name", "held", "from", "to")
 	s.forUsers("POST /v1/load", s.beginLoad, body, "name", "owner", "distributed_by", "mirrors", "on_segments")

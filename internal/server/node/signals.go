@@ -287,3 +287,11 @@ func (s *services) sendPart(c *call, read func(context.Context, signal.Box, []by
 	s.metrics.read.Add(float64(n))
 	return err
 }
+
+func (s *services) closeIngest(ctx context.Context, caller api.Caller, r api.CloseIngest) (api.Closed, error) {
+	closed, err := s.store.CloseIngest(ctx, caller, r)
+	if err == nil {
+		s.jobs.CacheAhead(closed.Signal)
+	}
+	return closed, err
+}

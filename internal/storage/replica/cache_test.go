@@ -150,7 +150,7 @@ func TestAFilledCacheServesWithoutTheHoldersAndItsReadersKeepWhatIsPopular(t *te
 	memnet.Test(t, func(t *testing.T) {
 		c, p, data, asked, _ := cachingCluster(t)
 		homes := onRing(2, 3)
-		c.stores[4].FillCaches(c.ctx, homes, []Piece{p})
+		c.stores[4].FillCaches(c.ctx, homes, []Piece{p}, true)
 		if !c.stores[2].cache.has(keyOf(&p)) || !c.stores[3].cache.has(keyOf(&p)) {
 			t.Error("a home lacks the piece")
 		}
@@ -190,7 +190,7 @@ func TestRowsThatDoNotMatchTheirChecksumAreNotCached(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		c, p, _, _, _ := cachingCluster(t)
 		p.Sum++
-		if c.stores[4].FillCaches(c.ctx, onRing(2), []Piece{p}); c.stores[2].cache.has(keyOf(&p)) {
+		if c.stores[4].FillCaches(c.ctx, onRing(2), []Piece{p}, true); c.stores[2].cache.has(keyOf(&p)) {
 			t.Error("the home has kept them")
 		}
 	})

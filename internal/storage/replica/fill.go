@@ -10,6 +10,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/base/priority"
+	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
@@ -18,12 +19,16 @@ import (
 
 const fillCachePath = "/node/replica/fill-cache"
 
-// afterAllJobs is a deadline that no job has.
-var afterAllJobs = time.Date(2200, time.January, 1, 0, 0, 0, 0, time.UTC)
+// fillOrder lists the pieces that a node is to cache.
+type fillOrder struct {
+	Pieces []*atHome `json:"pieces"`
+	// Awaited says that a job is about to read them. Otherwise they are fetched only while the node has no jobs.
+	Awaited bool `json:"awaited,omitempty"`
+}
 
 // FillCaches has both homes of some pieces fetch them, behind all users' work, and returns when they have
 // done so or failed. A failure costs little, since a home also fetches whatever it is asked for.
-func (s *Store) FillCaches(ctx context.Context, homes Homes, pieces []Piece) {
+func (s *Store) FillCaches(ctx context.Context, homes Homes, pieces []Piece, awaited bool) {
 	orders := map[int][]*atHome{}
 	for role := range Copies { // first homes first, since the second ones ask them
 		for i := range pieces {
@@ -37,7 +42,7 @@ func (s *Store) FillCaches(ctx context.Context, homes Homes, pieces []Piece) {
 	for node, order := range orders {
 		if s.cacheServes(node) {
 			calls.Go(func() {
-				if err := s.peers.Call(ctx, node, fillCachePath, order, nil); err != nil {
+				if err := s.peers.Call(ctx, node, fillCachePath, fillOrder{order, awaited}, nil); err != nil {
 					slog.Debug("a cache was not filled", "home", node, "cause", err)
 				}
 			})
@@ -47,9 +52,14 @@ func (s *Store) FillCaches(ctx context.Context, homes Homes, pieces []Piece) {
 }
 
 // fillCacheHere fetches one piece at a time, of all the orders that the node has.
-func (s *Store) fillCacheHere(ctx context.Context, order []*atHome) (any, error) {
-	ctx = priority.WithDue(ctx, afterAllJobs)
-	for _, home := range order {
+func (s *Store) fillCacheHere(ctx context.Context, order fillOrder) (any, error) {
+	ctx = priority.WithDue(ctx, priority.AfterAllJobs)
+	for _, home := range order.Pieces {
+		for !order.Awaited && priority.HadJob(ctx, s.pace) {
+			if !sleep.For(ctx, s.pace) {
+				return nil, ctx.Err()
+			}
+		}
 		select {
 		case s.filling <- struct{}{}:
 		case <-ctx.Done():
