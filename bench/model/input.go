@@ -81,6 +81,9 @@ func (in input) withResponse() *input {
 	meta := signal.Meta{Kind: signal.Voltage, Coding: signal.Complex64, Samples: in.metas[0].Samples, NChan: 1, NPol: 1, Rate: in.metas[0].Rate}
 	in.metas, in.boxes, in.pieces = slices.Clone(in.metas), slices.Clone(in.boxes), slices.Clone(in.pieces)
 	in.add(meta, batchSamples(meta), "even", nil)
+	for k := len(in.boxes[0]); k < len(in.pieces); k++ {
+		in.pieces[k].OfResponse = true
+	}
 	return &in
 }
 
@@ -147,15 +150,15 @@ func (in *input) piecesOf(reads ...flow.Read) (all []pieceRead) {
 	return all
 }
 
-// homes returns where each piece is cached round a ring.
+// homes returns where each piece of the signal is cached round a ring.
 func (in *input) homes(ring []int) (all [][2]int) {
 	var pieces []replica.Piece
-	for k, box := range slices.Concat(in.boxes...) {
+	for k, box := range in.boxes[0] {
 		if pieces = append(pieces, replica.Piece{Box: box}); k < len(in.sealedOn) {
 			pieces[k].Stripe, pieces[k].Copies = new(replica.Stripe), []replica.Copy{{Site: replica.Site{Node: in.sealedOn[k]}}}
 		}
 	}
-	homes := replica.Deal(ring, in.metas[0].Samples, pieces[:len(in.boxes[0])])
+	homes := replica.Deal(ring, in.metas[0].Samples, pieces)
 	for k := range pieces {
 		first, second := homes.Of(&pieces[k])
 		all = append(all, [2]int{first, second})

@@ -124,7 +124,7 @@ func (j *job) build() (err error) {
 		j.sources = append(j.sources, piece.Nodes)
 	}
 	if len(j.choice.Homes) > 0 {
-		j.sources = j.input.homes(j.choice.Homes)
+		copy(j.sources, j.input.homes(j.choice.Homes))
 	}
 	return nil
 }

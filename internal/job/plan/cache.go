@@ -29,7 +29,7 @@ type Caching struct {
 	Seed uint64
 	// Reuses is how many later jobs are expected to share the price of filling it.
 	Reuses int
-	// Homes returns where each piece is cached round a ring.
+	// Homes returns where each piece of the signal is cached round a ring.
 	Homes func(ring []int) [][2]int
 }
 
@@ -142,7 +142,7 @@ func (s *Planner) ringToUse() []int {
 
 // isPacked reports whether the input's first copies would lie clearly more evenly on so many nodes.
 func (s *Planner) isPacked(nodes int) bool {
-	pieces := s.stored.pieces
+	pieces := s.stored.movable
 	return nodes > 0 && float64(s.stored.mostFirst) > 1.9*float64((pieces+nodes-1)/nodes)
 }
 

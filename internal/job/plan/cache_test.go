@@ -102,3 +102,14 @@ func TestAPopularSignalsCopiesSpreadOverALargeCluster(t *testing.T) {
 		t.Errorf("the second job keeps rows: %v, and sends %d bytes; the 600th: %v and %d", early, cold, late, warm)
 	}
 }
+
+func TestAFilterUsesItsSignalsCacheAndLeavesItsResponseWhereItIs(t *testing.T) {
+	r := packedJob.cacheable(75, 3)
+	r.Caching.Ring = choose(t, r).Homes
+	for k := range 4 * len(r.Pieces) {
+		r.Pieces = append(r.Pieces, Piece{Bytes: 8 << 20, Nodes: [2]int{k % 75, (k + 1) % 75}, OfResponse: true})
+	}
+	if got := choose(t, r); got.Placement != Cache || got.MoveSeconds > 0 {
+		t.Errorf("it is placed by %s, after a move of %.1f s", got.Placement, got.MoveSeconds)
+	}
+}

@@ -14,8 +14,8 @@ type layout struct {
 	runs       int // of neighbouring pieces with their first copies on one node
 	mirrorRuns int // the same for their second copies
 	lone       int // the pieces with one holder, as when they are sealed
-	// mostFirst is the most first copies on one node.
-	mostFirst int
+	// mostFirst is the most first copies on one node, of the movable pieces: those of the signal, and not of a response.
+	mostFirst, movable int
 	// held counts either copy, and so sums to 2 when all nodes are up. supply
 	// is what each node provides when reads by others are balanced between the
 	// copies, and local the same when each node reads for itself.
@@ -46,8 +46,12 @@ func newLayout(c *cluster, pieces []Piece, firstOnly bool) (*layout, error) {
 		case !upB || firstOnly:
 			b = a
 		}
-		if firsts[p.Nodes[0]]++; p.Nodes[0] == p.Nodes[1] {
+		if p.Nodes[0] == p.Nodes[1] {
 			l.lone++
+		}
+		if !p.OfResponse {
+			firsts[p.Nodes[0]]++
+			l.movable++
 		}
 		copies[k], l.mostFirst = [2]int{a, b}, max(l.mostFirst, firsts[p.Nodes[0]])
 		if l.bytes += float64(p.Bytes); k == 0 || p.Nodes[0] != pieces[k-1].Nodes[0] {

@@ -36,27 +36,21 @@ func caching(problem *worker.Problem, nodes []load.Report) plan.Caching {
 		Least:  1 + max(int(replica.Copies*bytes/max(1, replica.CacheShare*free)), replica.Copies*pieces/replica.MostCached),
 		Seed:   xxh3.HashString(input.Ref().String()),
 		Homes: func(ring []int) (all [][2]int) {
-			homes := problem.HomesOn(ring)
-			for _, listed := range problem.Listed {
-				for k := range listed.Pieces {
-					first, second := homes.Of(&listed.Pieces[k])
-					all = append(all, [2]int{first, second})
-				}
+			homes, pieces := problem.HomesOn(ring), problem.Listed[0].Pieces
+			for k := range pieces {
+				first, second := homes.Of(&pieces[k])
+				all = append(all, [2]int{first, second})
 			}
 			return all
 		},
 	}
 }
 
-// fillCache has a ring of nodes fetch all that a job reads. See replica.Store.FillCaches.
+// fillCache has a ring of nodes fetch all that a job reads of its signal. See replica.Store.FillCaches.
 func (s *Service) fillCache(problem *worker.Problem, ring []int, awaited bool) {
-	var pieces []replica.Piece
-	for _, listed := range problem.Listed {
-		pieces = append(pieces, listed.Pieces...)
-	}
 	ctx, cancel := context.WithTimeout(s.life, replica.CacheLasts)
 	defer cancel()
-	s.Store.Files.FillCaches(ctx, problem.HomesOn(ring), pieces, awaited)
+	s.Store.Files.FillCaches(ctx, problem.HomesOn(ring), problem.Listed[0].Pieces, awaited)
 }
 
 // CacheAhead begins to cache a recording that has just been closed, if it is packed, so that its first jobs find it spread.

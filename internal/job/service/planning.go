@@ -86,8 +86,8 @@ func pieces(problem *worker.Problem) []plan.Piece {
 		listed := &problem.Listed[i]
 		for k := range listed.Pieces {
 			stored := &listed.Pieces[k]
-			nodes := problem.Sources(stored)
-			piece := plan.Piece{Bytes: int64(listed.Scale * float64(input.StoredBytes(stored.Box))), Nodes: [2]int{nodes[0], nodes[len(nodes)-1]}}
+			nodes := problem.Sources(i, stored)
+			piece := plan.Piece{Bytes: int64(listed.Scale * float64(input.StoredBytes(stored.Box))), Nodes: [2]int{nodes[0], nodes[len(nodes)-1]}, OfResponse: i > 0}
 			_, piece.Sources = input.Holders(stored)
 			all = append(all, piece)
 		}

@@ -82,6 +82,9 @@ func (t *task) roomAhead(size int64) bool {
 
 func (t *task) read(ctx context.Context, r flow.Read, local bool, dst []byte) error {
 	input, homes := t.run.problem.Inputs[r.Input], t.run.problem.Homes
+	if r.Input > 0 {
+		homes = replica.Homes{Keep: homes.Keep}
+	}
 	bytes := input.Coding.BoxBytes(r.Box)
 	read := func() error {
 		if local {
