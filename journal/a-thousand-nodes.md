@@ -42,6 +42,17 @@ A join is not yet one read and one commit. Its eleven reads lie in seven package
 
 ## On real processes
 
+Single runs on three cores, with the seats 10 s late:
+
+| Build | Nodes, and a seat's share of a core | Serving | Most connections on a seat |
+|---|---|---|---|
+| 0.4.0 | 119, 0.06 | none in 45 s | 2,854 |
+| The spare connection alone | the same | none in 45 s | 537 |
+| All the changes | the same | **74** in 45 s, and rising | 327 |
+| All the changes | 200, 0.1 | all in 26 s | 315 |
+
+The study's build served none of those 200 in 60 s, and with only the relays' change served 299 in 39 s.
+
 On 16 cores, with each seat at a quarter of a core. These are single runs, and the other nodes had 1.4 to 2.4% of a core each.
 
 | | 600 nodes | 1,000 nodes |
@@ -54,7 +65,8 @@ On 16 cores, with each seat at a quarter of a core. These are single runs, and t
 
 The 1,000 filled the 16 cores: joins slowed from 70 a second to 2 as more nodes ran. We take the three for starved, but did not prove it. Two of 125 on three cores fared the same.
 
-A cut of a tenth has yet to be measured. In the one run, other work took the cores as it began, and most nodes were counted as down.
+Among 70 nodes on three cores, the leader was killed and then seven were cut off for 12 s, beside 117 checked jobs and 91 ingests. None failed, no sound node was counted as down, and the seven were back 1.5 s after the heal.
+Among the 600, other work took the cores just as a cut began, and over half of the nodes were counted as down at some time. That run says only that starved nodes dial every member: a seat reached 689 connections.
 
 ## What did not pay
 
