@@ -161,7 +161,7 @@ func (p *Peers) Call(ctx context.Context, node int, path string, in, out any) er
 }
 
 // Reply is a successful answer. It must be closed, and its connection is
-// reused only if it was read whole.
+// reused only if little of it was left unread.
 type Reply struct {
 	Header http.Header
 	Size   int64 // -1 if unknown

@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"sync"
 	"time"
 )
 
@@ -33,7 +34,8 @@ func (ps *pipes) RoundTrip(r *http.Request) (*http.Response, error) {
 			body.begin(h.size)
 			return h.response(r, body), nil
 		}
-		body.Close()
+		body.claim()
+		p.Close()
 		if _, own := err.(bodyError); own || ctx.Err() != nil || p.idleSince.IsZero() { //nolint:errorlint // ask returns it bare
 			return nil, err
 		}
@@ -72,7 +74,9 @@ type pipedReply struct {
 	pipe *pipe
 	pool *pipes
 	// claim is true for only the first to end the call: its last read, Close, or its context.
-	claim   func() bool
+	claim func() bool
+
+	mu      sync.Mutex // held while it is read
 	chunked bool
 	left    int64 // of the body, or of its chunk
 	err     error
@@ -91,6 +95,8 @@ func (b *pipedReply) end() {
 }
 
 func (b *pipedReply) Read(p []byte) (n int, err error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
 	if b.err != nil {
 		return 0, b.err
 	}
@@ -112,10 +118,32 @@ func (b *pipedReply) Read(p []byte) (n int, err error) {
 	return n, b.err
 }
 
+// A reply that is closed early keeps its pipe if the rest is short, and comes soon. That costs less than a handshake.
+const (
+	mostSkipped = 256 << 10
+	skipTime    = 50 * time.Millisecond
+)
+
 func (b *pipedReply) Close() error {
-	if b.claim() {
-		b.pipe.Close()
+	if !b.claim() {
+		return nil
 	}
+	if !b.mu.TryLock() { // a read is waiting
+		b.pipe.Close()
+		return nil
+	}
+	defer b.mu.Unlock()
+	if b.err != nil || b.left > mostSkipped {
+		b.pipe.Close()
+	} else {
+		rest := &pipedReply{pipe: b.pipe, pool: b.pool, chunked: b.chunked, left: b.left, claim: time.AfterFunc(skipTime, func() { b.pipe.Close() }).Stop}
+		go func() {
+			if _, _ = io.CopyN(io.Discard, rest, mostSkipped+1); rest.claim() { // it did not end
+				rest.pipe.Close()
+			}
+		}()
+	}
+	b.err = http.ErrBodyReadAfterClose
 	return nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -134,6 +135,29 @@ func TestLaterConnectionsResumeASessionAndStillNameTheirCaller(t *testing.T) {
 		}
 		if got, err := fetch(t.Context(), d.Peers, ""); got != "true true" {
 			t.Errorf("resumed, and named: %s; %v", got, err)
+		}
+	})
+}
+
+func TestAReplyThatIsClosedEarlyKeepsItsPipeOnlyIfLittleIsLeft(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		d := newDialler(t, atOnce, func(w http.ResponseWriter, r *http.Request) {
+			size, _ := strconv.Atoi(r.URL.RawQuery)
+			if _, _ = w.Write(make([]byte, size)); size == 1 {
+				w.(http.Flusher).Flush()
+				<-r.Context().Done()
+			}
+		})
+		for _, c := range [][2]int{{100, 1}, {100000, 1}, {1000000, 2}, {1, 3}} { // a size, and the dials so far
+			reply, err := d.Do(t.Context(), 1, http.MethodGet, fmt.Sprint("/node/work?", c[0]))
+			if err != nil {
+				t.Fatal(err)
+			}
+			reply.Close()
+			time.Sleep(time.Second)
+			if got, err := fetch(t.Context(), d.Peers, "7"); len(got) != 7 || err != nil || int(d.dials.Load()) != c[1] {
+				t.Errorf("after %d bytes unread: %d dials, and then %d bytes, %v", c[0], d.dials.Load(), len(got), err)
+			}
 		}
 	})
 }

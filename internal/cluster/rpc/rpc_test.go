@@ -11,7 +11,6 @@ import (
 	"net"
 	"net/http"
 	"os"
-	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -141,25 +140,5 @@ func TestANodeCannotAnswerForAnother(t *testing.T) {
 	defer misled.Close()
 	if err := misled.Call(t.Context(), 1, "/node/ping", 0, nil); !errors.Is(err, rpc.ErrUnreachable) {
 		t.Errorf("node 2 passed for node 1: %v", err)
-	}
-}
-
-func BenchmarkFetch(b *testing.B) {
-	nodes, block := rpctest.New(b, 2), make([]byte, 4<<20)
-	nodes[1].Mux.HandleFunc("GET /node/block", func(w http.ResponseWriter, _ *http.Request) {
-		w.Header().Set("Content-Length", strconv.Itoa(len(block)))
-		_, _ = w.Write(block)
-	})
-	into := make([]byte, len(block))
-	b.SetBytes(int64(len(block)))
-	for b.Loop() {
-		reply, err := nodes[0].Do(b.Context(), 1, "GET", "/node/block")
-		if err != nil {
-			b.Fatal(err)
-		}
-		if _, err := io.ReadFull(reply, into); err != nil {
-			b.Fatal(err)
-		}
-		reply.Close()
 	}
 }
