@@ -62,8 +62,8 @@ func (j *job) price() (err error) {
 			}
 			return flow.MeasuredStages(p), nil
 		},
-		Graph: func(name string, shape flow.Shape) (schedule.Graph, error) {
-			trial := &job{world: j.world, Case: j.Case, input: in, recipe: j.recipe, choice: plan.Choice{Method: name, Shape: shape}}
+		Graph: func(name string, shape flow.Shape, ring []int) (schedule.Graph, error) {
+			trial := &job{world: j.world, Case: j.Case, input: in, recipe: j.recipe, choice: plan.Choice{Method: name, Shape: shape, Homes: ring}}
 			if err := trial.build(); err != nil {
 				return schedule.Graph{}, err
 			}

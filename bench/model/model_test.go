@@ -81,6 +81,15 @@ func TestACrashCostsAboutOneNodesShare(t *testing.T) {
 	hold(t, slices.DeleteFunc(results, behindSlowLink), overOneShare, 1.1, 2)
 }
 
+func TestNoLaterJobOnAPackedSignalIsSlowerThanTheFirstOrThanOnAnEvenOne(t *testing.T) {
+	c := Case{Seed: 1, Nodes: 75, Log2: 32, DM: 35, Layout: "even", Rough: true, Users: 1, Repeats: 1, Caches: true}
+	even := must(simulate(c))[0]
+	c.Layout, c.Repeats = "paired", 2
+	if jobs := must(simulate(c)); jobs[1].Seconds > min(jobs[0].Seconds, 1.2*even.Seconds) {
+		t.Errorf("first: %v\nsecond: %v\neven: %v", jobs[0], jobs[1], even)
+	}
+}
+
 func TestLaterJobsOnAPackedSignalGainByItsCache(t *testing.T) {
 	c := Case{Nodes: 16, Log2: 28, DM: 10, Layout: "paired", Users: 1, Repeats: 4}
 	plain := must(simulate(c))[3]

@@ -84,9 +84,9 @@ func (s *Planner) Alternatives(ctx context.Context) (*Alternatives, error) {
 	if (cached.Length()-fill*reuses/(1+reuses))*leastGain >= without {
 		return plain, nil
 	}
-	// Rows that have to move do so once, by way of the cache. If they need not, it fills behind the job.
+	// Rows that have to move do so once, by way of the cache. If the job is quicker where they lie, it fills behind the job.
 	best := slices.MinFunc(plain.Plans, func(a, b Alternative) int { return cmp.Compare(a.Seconds, b.Seconds) })
-	if best.Placement != Stay || best.Twice && s.stored.pairedRuns() == 0 || cached.Length() < best.Seconds {
+	if best.Placement != Stay || cached.Length() < leastGain*best.Seconds {
 		*s, through = through, *s
 		s.rival, plain = &through, cached
 	}

@@ -37,7 +37,7 @@ func (j realJob) on(t testing.TB, nodes []load.Report) Request {
 	for k := int64(0); k < meta.Samples; k += batch {
 		stored = append(stored, signal.Box{Streams: j.channels, From: k, To: k + batch})
 	}
-	r.Graph = func(name string, shape flow.Shape) (schedule.Graph, error) {
+	r.Graph = func(name string, shape flow.Shape, _ []int) (schedule.Graph, error) {
 		m, _ := method.Named(name)
 		shape.Stored = [][]signal.Box{stored}
 		program, err := m.Program(rec, shape)
@@ -56,7 +56,7 @@ func (j realJob) on(t testing.TB, nodes []load.Report) Request {
 		return schedule.Graph{Stages: flow.MeasuredStages(program), Needs: program.Needs, Rows: rows, Near: func(flow.Task) []int { return nil }}, nil
 	}
 	r.Stages = func(name string, shape flow.Shape) ([]flow.Stage, error) {
-		graph, err := r.Graph(name, shape)
+		graph, err := r.Graph(name, shape, nil)
 		return graph.Stages, err
 	}
 	return r
@@ -64,7 +64,7 @@ func (j realJob) on(t testing.TB, nodes []load.Report) Request {
 
 // mostHeld has the scheduler run a plan, and returns the most bytes of tiles that its nodes held at once.
 func mostHeld(t *testing.T, r Request, c Choice) (most int64) {
-	graph, err := r.Graph(c.Method, c.Shape)
+	graph, err := r.Graph(c.Method, c.Shape, c.Homes)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -58,7 +58,7 @@ func (s *Planner) solve(c *candidate) {
 	if len(choice.Slowness) == 0 && s.input.evenOn(c.nodes) || c.Seconds < leastSolved && slowest < plainlySlow {
 		return
 	}
-	graph, err := s.request.Graph(c.method.Name, c.shape)
+	graph, err := s.request.Graph(c.method.Name, c.shape, s.ring)
 	if err != nil {
 		return
 	}

@@ -33,7 +33,7 @@ func (s *Service) planRequest(ctx context.Context, r *record, problem *worker.Pr
 			}
 			return flow.MeasuredStages(program), nil
 		},
-		Graph: func(method string, shape flow.Shape) (schedule.Graph, error) {
+		Graph: func(method string, shape flow.Shape, ring []int) (schedule.Graph, error) {
 			program, err := problem.Program(method, shape)
 			if err != nil {
 				return schedule.Graph{}, err
@@ -41,7 +41,9 @@ func (s *Service) planRequest(ctx context.Context, r *record, problem *worker.Pr
 			if shape.Twice {
 				program = flow.Twice(program)
 			}
-			return graphOf(problem, program), nil
+			through := *problem
+			through.Homes = problem.HomesOn(ring)
+			return graphOf(&through, program), nil
 		},
 	}
 	ask.Checkpoints, ask.Shared = r.Request.Checkpoint > 0, problem.Recipe.SharedBytes()
