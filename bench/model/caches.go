@@ -21,7 +21,7 @@ func (j *job) caching() plan.Caching {
 	return c
 }
 
-// openCache records any cache that the planner has opened. It fills only as it is read.
+// openCache records any cache that the planner has opened. It fills only as it is read: the model has no filling behind jobs.
 func (j *job) openCache() {
 	if ring, seconds := j.planner.Opened(); ring != nil {
 		j.input.homesOn, j.input.filled = ring, j.now+seconds

@@ -49,7 +49,7 @@ type caching struct {
 	rival *Planner
 }
 
-// Opened returns the ring of a cache that the caller should record and fill, and how many
+// Opened returns the ring of a cache that the caller should fill, and how many
 // seconds that will take, or nil. Alternatives decides that. The job itself may not read through it.
 func (s *Planner) Opened() (ring []int, seconds float64) { return s.opened, s.openSeconds }
 
@@ -115,13 +115,12 @@ func (s *Planner) hotSpot() float64 {
 	return max(0, in.held[busiest]/2-1/float64(len(s.nodes))) * in.bytes * s.nodes[busiest].sending()
 }
 
-// OpenAhead is Opened for a packed signal that has had no job. It returns nil unless one would be held up for longer than any job takes.
-func (s *Planner) OpenAhead() (ring []int, seconds float64) {
-	if ring = s.newRing(); s.oneMachine || !s.isPacked(len(ring)) || s.hotSpot() < s.overhead {
-		return nil, 0
+// RingAhead returns a ring in which to cache a packed signal that has had no job. It returns nil unless one would be held up for longer than any job takes.
+func (s *Planner) RingAhead() []int {
+	if ring := s.newRing(); !s.oneMachine && s.isPacked(len(ring)) && s.hotSpot() >= s.overhead {
+		return ring
 	}
-	s.readThrough(ring)
-	return ring, s.fill.Seconds
+	return nil
 }
 
 // ringToUse returns the input's ring, or one that it could be given, or nil.

@@ -61,7 +61,7 @@ func TestARingKeepsOffTheHoldersAndPutsNeighboursInDifferentRacks(t *testing.T) 
 	if err != nil {
 		t.Fatal(err)
 	}
-	ring, _ := s.OpenAhead()
+	ring := s.RingAhead()
 	if len(ring) != 32 || slices.Min(ring) < 6 {
 		t.Fatalf("the ring is %v", ring)
 	}
@@ -80,7 +80,7 @@ func TestNothingIsCachedAheadIfItIsEvenOrSmallOrHasNoRoom(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if ring, _ := s.OpenAhead(); ring != nil {
+		if ring := s.RingAhead(); ring != nil {
 			t.Errorf("a signal that is %s is cached on %v", name, ring)
 		}
 	}

@@ -9,7 +9,6 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
-	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/load"
 	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
@@ -46,11 +45,17 @@ func caching(problem *worker.Problem, nodes []load.Report) plan.Caching {
 	}
 }
 
-// fillCache has a ring of nodes fetch all that a job reads of its signal. See replica.Store.FillCaches.
+// fillCache has a ring of nodes fetch all that a job reads of its signal. Unless the job awaits that, the
+// ring is recorded only once it is full. So no later job that could do without it waits for it either.
 func (s *Service) fillCache(problem *worker.Problem, ring []int, awaited bool) {
 	ctx, cancel := context.WithTimeout(s.life, replica.CacheLasts)
 	defer cancel()
-	s.Store.Files.FillCaches(ctx, problem.HomesOn(ring), problem.Listed[0].Pieces, awaited)
+	if !s.Store.Files.FillCaches(ctx, problem.HomesOn(ring), problem.Listed[0].Pieces, awaited) || awaited {
+		return
+	}
+	if err := s.noteCache(ctx, problem.Inputs[0].Ref(), ring); err != nil {
+		slog.Debug("a cache was not recorded", "signal", problem.Inputs[0].Ref(), "cause", err)
+	}
 }
 
 // CacheAhead begins to cache a recording that has just been closed, if it is packed, so that its first jobs find it spread.
@@ -81,15 +86,8 @@ func (s *Service) cacheAhead(ctx context.Context, ref signal.Ref) error {
 	if err != nil {
 		return err
 	}
-	ring, seconds := planner.OpenAhead()
-	if ring == nil {
-		return nil
+	if ring := planner.RingAhead(); ring != nil {
+		s.fillCache(problem, ring, false)
 	}
-	now := s.Clock.Now()
-	unused := uses{Last: now}.cachedOn(ring, seconds)
-	if _, err := s.Catalog.Commit(ctx, []catalog.Cond{{Key: usesKey(ref)}}, catalog.PutJSON(usesKey(ref), unused).IfRoom()); err != nil {
-		return err // as when a job has come first
-	}
-	s.fillCache(problem, ring, false)
 	return nil
 }

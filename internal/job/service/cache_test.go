@@ -17,6 +17,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/memnet"
 	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
+	"github.com/kestrel-ridge/chirpdb/internal/base/priority"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/load"
 	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
@@ -132,7 +133,15 @@ func TestEachPieceLeavesItsHoldersOnceForABurstAndTheCacheOutlastsTheAdmitter(t 
 func TestAPackedRecordingIsCachedBeforeItsFirstJob(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		c, packed, sent := packedCluster(t, 1<<23)
-		c.must(c.nodes[0].cacheAhead(t.Context(), packed.Ref()))
+		priority.WithDue(t.Context(), time.Now()) // as a job's task does
+		c.nodes[0].CacheAhead(packed)
+		if time.Sleep(c.nodes[0].Store.Pace / 2); sent.Load() > 0 {
+			t.Errorf("%d bytes were cached beside a job", sent.Load())
+		}
+		c.await("the cache is recorded", func() bool {
+			u, err := c.nodes[0].usesOf(t.Context(), packed.Ref())
+			return err == nil && u.Ring != nil
+		})
 		if size := int64(len(c.input.Data)); sent.Load() < size/2 || sent.Load() > size {
 			t.Errorf("the holders sent %d bytes of %d", sent.Load(), size)
 		}

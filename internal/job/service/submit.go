@@ -157,9 +157,8 @@ func (s *Service) draft(ctx context.Context, caller api.Caller, request api.JobR
 	if err := cmp.Or(reads.Wait(), err); err != nil {
 		return nil, err
 	}
-	d.uses = d.uses.after(planner, now)
-	if ring, _ := planner.Opened(); ring != nil {
-		awaited := d.Alternatives.Cache != nil
+	awaited := d.Alternatives.Cache != nil
+	if ring := d.uses.count(planner, awaited, now); ring != nil {
 		d.fillCache = func() { s.fillCache(problem, ring, awaited) }
 	}
 	v, err := s.offer(ctx, d.record, why)

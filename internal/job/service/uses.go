@@ -2,15 +2,21 @@ package service
 
 import (
 	"context"
+	"errors"
 	"time"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 )
 
 // usesSpan is how long after its last job a signal still counts as in use.
 const usesSpan = 24 * time.Hour
+
+// reorderAfter is how long a cache that is filling behind jobs is left, before another job asks for it again.
+const reorderAfter = time.Minute
 
 // uses counts the jobs on one version, and says where it is cached. Only prices rest on it, so updates may be lost.
 type uses struct {
@@ -19,6 +25,8 @@ type uses struct {
 	// Ring is the nodes of its cache, which is expected to be full at the time Filled.
 	Ring   []int     `json:"ring,omitempty"`
 	Filled time.Time `json:"filled,omitzero"`
+	// Ordered is when a job last had a cache filled behind it, which is not in Ring until it is full.
+	Ordered time.Time `json:"ordered,omitzero"`
 }
 
 func usesKey(ref signal.Ref) string { return usesPrefix + ref.String() }
@@ -41,21 +49,43 @@ func (u uses) tell(ask *plan.Request, now time.Time) {
 	}
 }
 
-// after returns the uses once a planner's job has been submitted.
-func (u uses) after(planner *plan.Planner, now time.Time) uses {
+// count enters a job, and any cache that its planner has opened. awaits says that the job reads through that. It returns the ring to fill, or nil.
+func (u *uses) count(planner *plan.Planner, awaits bool, now time.Time) []int {
 	if !u.isHot(now) {
 		u.Ring, u.Filled = nil, time.Time{}
 	}
 	u.Count, u.Last = u.recent(now)+1, now
-	return u.cachedOn(planner.Opened())
+	ring, seconds := planner.Opened()
+	switch {
+	case ring == nil:
+	case awaits:
+		u.Ring, u.Filled = ring, now.Add(time.Duration(seconds*float64(time.Second)))
+	case now.Sub(u.Ordered) < reorderAfter:
+		return nil
+	default:
+		u.Ordered = now
+	}
+	return ring
 }
 
-// cachedOn enters a cache that has just begun to fill, unless its ring is nil.
-func (u uses) cachedOn(ring []int, seconds float64) uses {
-	if ring != nil {
-		u.Ring, u.Filled = ring, u.Last.Add(time.Duration(seconds*float64(time.Second)))
+// noteCache records a version's cache that has just been filled.
+func (s *Service) noteCache(ctx context.Context, ref signal.Ref, ring []int) error {
+	for tries := 1; ; tries++ {
+		entries, err := s.Catalog.GetMany(ctx, usesKey(ref))
+		if err != nil {
+			return err
+		}
+		var u uses
+		if err := entries[0].Decode(&u); err != nil {
+			return err
+		}
+		now := s.Clock.Now()
+		u = uses{Count: u.recent(now), Last: now, Ring: ring}
+		_, err = s.Catalog.Commit(ctx, []catalog.Cond{{Key: usesKey(ref), Rev: entries[0].Rev}}, catalog.PutJSON(usesKey(ref), u).IfRoom())
+		if !errors.Is(err, errs.Conflict) || tries == maxRaces {
+			return err
+		}
 	}
-	return u
 }
 
 func (s *Service) usesOf(ctx context.Context, ref signal.Ref) (u uses, _ error) {

@@ -190,7 +190,7 @@ func TestRowsThatDoNotMatchTheirChecksumAreNotCached(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		c, p, _, _, _ := cachingCluster(t)
 		p.Sum++
-		if c.stores[4].FillCaches(c.ctx, onRing(2), []Piece{p}, true); c.stores[2].cache.has(keyOf(&p)) {
+		if c.stores[4].FillCaches(c.ctx, onRing(2), []Piece{p}, true) || c.stores[2].cache.has(keyOf(&p)) {
 			t.Error("the home has kept them")
 		}
 	})

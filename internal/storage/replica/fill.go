@@ -26,9 +26,9 @@ type fillOrder struct {
 	Awaited bool `json:"awaited,omitempty"`
 }
 
-// FillCaches has both homes of some pieces fetch them, behind all users' work, and returns when they have
-// done so or failed. A failure costs little, since a home also fetches whatever it is asked for.
-func (s *Store) FillCaches(ctx context.Context, homes Homes, pieces []Piece, awaited bool) {
+// FillCaches has both homes of some pieces fetch them, behind all users' work, and reports whether
+// most of them did. A failure costs little, since a home also fetches whatever it is asked for.
+func (s *Store) FillCaches(ctx context.Context, homes Homes, pieces []Piece, awaited bool) bool {
 	orders := map[int][]*atHome{}
 	for role := range Copies { // first homes first, since the second ones ask them
 		for i := range pieces {
@@ -39,16 +39,20 @@ func (s *Store) FillCaches(ctx context.Context, homes Homes, pieces []Piece, awa
 		}
 	}
 	var calls sync.WaitGroup
+	var filled atomic.Int64
 	for node, order := range orders {
 		if s.cacheServes(node) {
 			calls.Go(func() {
 				if err := s.peers.Call(ctx, node, fillCachePath, fillOrder{order, awaited}, nil); err != nil {
 					slog.Debug("a cache was not filled", "home", node, "cause", err)
+				} else {
+					filled.Add(1)
 				}
 			})
 		}
 	}
 	calls.Wait()
+	return 2*int(filled.Load()) >= len(orders)
 }
 
 // fillCacheHere fetches one piece at a time, of all the orders that the node has.
