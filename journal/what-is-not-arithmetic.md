@@ -6,7 +6,25 @@ The aim was to halve that rest. **It was missed:** see the end.
 All runs had 45 nodes of a third of a core each, in network namespaces behind links of 600 Mbit/s, with their files in memory. Other work shared the machine's memory and caches,
 so equal runs differ by a tenth. That is more than most of these changes gain, so gains are read from profiles, with the kernel in them, and scaled by each run's arithmetic.
 
-TABLE
+| Processor seconds for each 100 of arithmetic | 714dcbac | With frames, and cheaper judging |
+|---|---|---|
+| Sockets' calls, and packets' interrupts | 44.5 | 43.6 |
+| The cipher, and TLS's copies | 30.6 | 32.3 |
+| Files: writes, reads, removals, sums and parity | 34.4 | 34.3 |
+| The rest of storage | 15.2 | 14.4 |
+| Go's scheduler and its monitor thread | 22.7 | 21.0 |
+| Calls, above TLS | 20.1 | 10.0 |
+| JSON | 7.1 | 6.9 |
+| The collector | 11.7 | 11.0 |
+| Growing stacks | 4.7 | 3.3 |
+| Health and reports of load | 8.9 | 5.1 |
+| Handshakes | 6.8 | 7.3 |
+| Page faults | 8.1 | 19.8 |
+| Tables, planning, drivers, workers, the catalog and the rest | 21.5 | 22.5 |
+| All | 236 | 231 |
+
+The first run had 108 jobs in 48 s, and 395 processor seconds. The second had 72 in 32 s, whose median had 255 tasks against 181, and the host was slower to give it pages.
+The profile is flat: no function outside the arithmetic has over 5%.
 
 ## What was changed
 
@@ -19,21 +37,53 @@ Handlers and `Peers` are as they were, and clients still speak HTTP.
 | Our own client, and net/http's server | It keeps the headers' parsing, and the goroutine that each request starts to watch its caller. |
 | **Pipes and a trunk** (kept) | A pipe carries one call, on the caller's goroutine and one of the server's. The watch for a hang-up starts only after 20 ms. Small calls share a trunk, and a caller writes its own request, unless the kernel won't take it at once. |
 
+| Both ends on one core, µs, three runs each in turn (`BenchmarkCall`, `BenchmarkFetch`) | net/http | Frames |
+|---|---|---|
+| A small call | 125-127 | 41-46 |
+| A fetch of 1 KiB | 61-69 | 27-29 |
+| 128 KiB | 170-179 | 115-118 |
+| 4 MiB | 3,890-3,970 | 3,900-4,050 |
+
 A reply's writes are gathered into batches below the handler, so tiles are no longer copied into a buffer first. A node of an earlier release now seems out of reach, where it gave 404 or an answer. It could not join in either case.
 
 The first version sent a long message on a slow link again for ever: it was not yet in hand at the other end, and so seemed to have gone astray. No test had one. Requests over 32 KiB take pipes, and a line that is bringing bytes is not doubted.
-A long reply still holds up the replies behind it, which HTTP/2 would interleave.
+The benchmark of handshakes showed a second mistake: net/http keeps the connection of a reply that is closed with little unread, and pipes did not. A long reply still holds up the replies behind it, which HTTP/2 would interleave.
 
-**TLS sessions are resumed,** which leaves a handshake its key exchange but no signatures. **Requests for tiles** are not JSON.
+**TLS sessions are resumed,** which leaves a handshake its key exchange but no signatures. A connection and one call took 1.24 to 1.29 ms against 1.72 to 1.81, with the collector kept out. **Requests for tiles** are not JSON, which was 0.3% of the profile.
 
 **The collector** ran 386 times in 32 s, over heaps of some 20 MB. Allocation was spread over hundreds of places, none above 4%, so it was not worth chasing.
 A node that collects twice within 5 s now lets garbage take what its buffers leave of the budget, up to an eighth of it or 128 MiB.
+On six nodes that shared one core, the collector fell from 0.9 to 0.2 s of 15.
 
-**Judging health** compared every part with all its peers four times a second, and worded the evidence. A part that is plainly quick now needs neither. The warming of pages read six files of `/proc` twice a second, to learn whether the node had a job.
+**Judging health** compared every part with all its peers four times a second, and worded the evidence. A part that is plainly quick now needs neither. The warming of pages read six files of `/proc` twice a second, to learn whether the node had a job. Judging fell from 3.4 to 1.0 for each 100 of arithmetic.
 
 ## A job's fixed latency
 
-LATENCY
+A job that starts at once waited for ten things in turn. Two are commits of the catalog, and both are needed. These are milliseconds in the crowd, where every hop may wait for a node's share of its core.
+
+| Step | Mean, p95 | Now |
+|---|---|---|
+| Read the input's name and version | 45, 147 | |
+| Copy the picture of load | 18, 56 | beside that read |
+| Price the plans | 79, 180 | |
+| Ask the admitter | 23, 82 | |
+| Commit the job | 36, 98 | |
+| Start the driver, and build its program | 25 | |
+| Join all the first workers | 106, 275 | begun beside that commit, if the same node drives |
+| Read what the results' commit depends on | 43, 144 | while the tasks run |
+| Write the manifest | 13, 34 | |
+| Commit the results | 49, 148 | |
+
+The early read is safe because every entry of it is a condition of the commit, as it always was. If one has changed, the job pays for one more manifest and commit. So jobs that overlap and share a result's name lose a little.
+Starting the whole driver before the first commit would hide 6 ms more, but it can save the record, and watches its fence. Only its joins were moved.
+On the six nodes, the copy went from 9 ms to 3, the joins from 43 to 32, and the read from 49 to 0, in one run each.
+
+A node that is full of arithmetic already answers first, since its other threads have ten steps of nice in their favour. What its calls wait for here is the cgroup's next period.
+
+## A lone job
+
+Four nodes on one core, behind links of 800 Mbit/s, ran 2^25 samples in turn with the commit before the frames. With them, the collector's pacing and the cheaper judging, the medians were 1.63, 1.82 and 1.92 s, against 2.59, 2.20 and 2.29.
+The planner also chose fewer tasks in most of the later runs, which is some of the gain. The largest node peaked at 593 to 607 MB against 518, of a budget of 1 GiB.
 
 ## What failed, or was wrong
 
@@ -48,4 +98,5 @@ LATENCY
 
 ## What is left
 
-LEFT
+Half of what is not arithmetic goes by bytes: 76 of the 231 on the wire, at 2.6 ns a byte, and 34 in files. A warm byte costs 0.95 ns in the benchmark, so most of that is packets and cold memory. Only two of its copies are ours, and each is under 1% of the profile.
+So the rest can't be halved without fewer bytes, and those depend on how wide a job is and where its second copy is made. What goes by calls falls with the number of tasks.
