@@ -30,6 +30,8 @@ const (
 	perDisk     = 64 << 20
 	dm          = 20
 	repairAfter = 8 * time.Second
+	// settling is for the nodes' first audits.
+	settling = 5 * time.Second
 )
 
 // A step returns the bytes that its time is divided by, given the recording's.
@@ -80,6 +82,7 @@ func measure(c *cluster, nodes, port int, names []string) error {
 	if err := c.start(ctx, nodes, port); err != nil {
 		return err
 	}
+	sleep.For(ctx, settling)
 	fmt.Println("step      seconds  head s/GB  moving  seeking  syncing  read  written  seeks/GB  flushes/GB")
 	for _, name := range names {
 		for _, d := range c.disks {
