@@ -53,11 +53,11 @@ Single runs on three cores, with the seats 10 s late:
 
 The study's build served none of those 200 in 60 s, and with only the relays' change served 299 in 39 s.
 
-On 16 cores, with each seat at a quarter of a core. These are single runs, and the other nodes had 1.4 to 2.4% of a core each.
+On 16 cores, with each seat at a quarter of a core. These are single runs, most of them before the last two changes in the table, and the other nodes had 1.4 to 2.4% of a core each.
 
 | | 600 nodes | 1,000 nodes |
 |---|---|---|
-| All serve, from a start together | 17.6 s | 47.6 s |
+| All serve, from a start together | 17.6 s, and 11.3 with all the changes | 47.6 s |
 | After all were killed | 14.4 s | not run |
 | Most connections on a seat, in a start | 280 | 420 |
 | Sound nodes counted as down, in a start | 0 | **3** |
@@ -66,7 +66,10 @@ On 16 cores, with each seat at a quarter of a core. These are single runs, and t
 The 1,000 filled the 16 cores: joins slowed from 70 a second to 2 as more nodes ran. We take the three for starved, but did not prove it. Two of 125 on three cores fared the same.
 
 Among 70 nodes on three cores, the leader was killed and then seven were cut off for 12 s, beside 117 checked jobs and 91 ingests. None failed, no sound node was counted as down, and the seven were back 1.5 s after the heal.
-Among the 600, other work took the cores just as a cut began, and over half of the nodes were counted as down at some time. That run says only that starved nodes dial every member: a seat reached 689 connections.
+Among 600, with all the changes, the leader was killed and then 60 were cut off for 20 s, beside 858 checked jobs and 68 ingests. None failed, and no sound node was counted as down.
+The 60 were back 2.6 s after the heal, when a seat had 500 connections and 32 warnings said that a node could not be called. The leader used nearly all of its quarter of a core, at 13 jobs a second.
+
+In an earlier run of 600, other work took the cores just as the cut began, and over half of the nodes were counted as down at some time. That run says only that starved nodes dial every member: a seat reached 689 connections.
 
 ## What did not pay
 
