@@ -53,7 +53,8 @@ The benchmark of handshakes showed a second mistake: net/http keeps the connecti
 
 **The collector** ran 386 times in 32 s, over heaps of some 20 MB. Allocation was spread over hundreds of places, none above 4%, so it was not worth chasing.
 A node that collects twice within 5 s now lets garbage take what its buffers leave of the budget, up to an eighth of it or 128 MiB.
-On six nodes that shared one core, the collector fell from 0.9 to 0.2 s of 15.
+On six nodes that shared one core, the collector fell from 0.9 to 0.2 s of 15, and in the crowd from 8.9 to 2.9 s of about 265.
+The larger heap is faulted in once: the crowd had a million faults against a third of that, which takes back some of the gain in a first minute. The median node peaked at 442 MB against 369, and the largest at 485, of 512 MiB.
 
 **Judging health** compared every part with all its peers four times a second, and worded the evidence. A part that is plainly quick now needs neither. The warming of pages read six files of `/proc` twice a second, to learn whether the node had a job. Judging fell from 3.4 to 1.0 for each 100 of arithmetic.
 
@@ -76,11 +77,14 @@ A job that starts at once waited for ten things in turn. Two are commits of the 
 
 The early read is safe because every entry of it is a condition of the commit, as it always was. If one has changed, the job pays for one more manifest and commit. So jobs that overlap and share a result's name lose a little.
 Starting the whole driver before the first commit would hide 6 ms more, but it can save the record, and watches its fence. Only its joins were moved.
-On the six nodes, the copy went from 9 ms to 3, the joins from 43 to 32, and the read from 49 to 0, in one run each.
+In the crowd, the copy went from 18 ms to 3, the joins from 106 to 52, and the read from 43 to 0. The first read and the first commit each took 13 or 14 ms more, so all the steps went from 442 ms to 367. Each is one run, and the second had other work's changes too.
 
 A node that is full of arithmetic already answers first, since its other threads have ten steps of nice in their favour. What its calls wait for here is the cgroup's next period.
 
 ## A lone job
+
+Seven two-core nodes behind links of 1,600 Mbit/s ran 2^28 samples at DM 71, once with each build, in 1.27 s (1.26-1.28) before the frames and 1.23 (1.08-1.33) after. They used 88 and 86 processor seconds, and the largest peaked at 1.16 and 1.33 GB of 2 GiB.
+At DM 300 they took 2.09 to 2.64 s and 2.05 to 2.23, in runs that our time limit cut short. So a lone job is no slower, and hardly quicker.
 
 Four nodes on one core, behind links of 800 Mbit/s, ran 2^25 samples in turn with the commit before the frames. With them, the collector's pacing and the cheaper judging, the medians were 1.63, 1.82 and 1.92 s, against 2.59, 2.20 and 2.29.
 The planner also chose fewer tasks in most of the later runs, which is some of the gain. The largest node peaked at 593 to 607 MB against 518, of a budget of 1 GiB.
@@ -97,6 +101,9 @@ The planner also chose fewer tasks in most of the later runs, which is some of t
 - **Not tried:** sharing tables between jobs, which could save at most half of their 1%; and orders without JSON, which is 1% too.
 
 ## What is left
+
+The crowd of 32 s spent 210 processor seconds on what is not arithmetic before, with 23 GB sent. With all of this it spent 204, with 28 GB sent, since other changes had made its jobs wider. **So its total and its p95 (6.5 and 6.4 s) show no gain.**
+The items that were changed add up to about a tenth of that time.
 
 Half of what is not arithmetic goes by bytes: 76 of the 231 on the wire, at 2.6 ns a byte, and 34 in files. A warm byte costs 0.95 ns in the benchmark, so most of that is packets and cold memory. Only two of its copies are ours, and each is under 1% of the profile.
 So the rest can't be halved without fewer bytes, and those depend on how wide a job is and where its second copy is made. What goes by calls falls with the number of tasks.
