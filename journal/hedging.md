@@ -63,6 +63,7 @@ Every call was checked against the promises. None failed, and none broke one.
 The targets were 0.5, 0.5 and 1, and for the leader 1.5, 1.5 and 2. The bold figures miss them.
 
 - **A hung disk misses them.** The hang is hidden: in one run nothing took over 0.51 s in its first seven seconds. Then the disk counts as failed, and for three seconds its rebuilding slows every request ten to twenty times, even an `info`. We take that for the shared cores, and did not try to pace it.
+  On two cores the rebuilding is worse: 0.8, 2.1 and 2.9 s. There one job also took 2.4 s before the disk had failed, which we did not trace. A cache whose times are unknown is waited for that long.
 - **A silent member of the catalog can miss them.** We did not trace that run. A client, then its new node, and then that node's call to the catalog may each have to find the silence in turn. Commits still wait 250 ms.
 - The calm medians of reads, batches and jobs were 6, 54 and 69 ms in the first run. We have no calm run of the old build on those cores. On two cores they were 6, 82 and 94 before, and 6, 75 and 104 after, in runs of five seconds that differ by more than that.
 
@@ -99,6 +100,8 @@ The lone job of [the storm of handshakes](storm-of-handshakes.md) sent one of 33
 ## What we got wrong
 
 - **A deaf node can still finish a reply.** Those bytes cleared its mark, and no new sounding began while the old ping was out. A batch then waited 1.4 s for the verdict. A sounding now goes on for as long as its ping does.
+- **A witness can be silent too.** Three seconds after one cut had healed, a second held a client for the whole verdict. We infer that its witness was the first node, on a dead connection, or that it had none.
+  A witness now has a time limit and a successor, and a client may ask a node that it has not yet called.
 - Python's first draft gave every socket the short timeout, so calls that can't leave woke twenty times a second.
 
 ## Two reports from 75 machines

@@ -101,3 +101,23 @@ func TestADeafNodeThatFinishesAReplyIsSoonFoundLateAgain(t *testing.T) {
 		}
 	})
 }
+
+func TestASilentWitnessIsPassedOver(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		nodes := rpctest.New(t, 4)
+		for _, n := range nodes[1:] {
+			n.Mux.HandleFunc("/node/any", func(http.ResponseWriter, *http.Request) {})
+		}
+		reply, err := nodes[0].Do(t.Context(), 3, "GET", "/node/any") // so only the silent ones have their lines open
+		if err = errors.Join(err, nodes[0].Greet(t.Context(), 1), nodes[0].Greet(t.Context(), 2)); err != nil {
+			t.Fatal(err)
+		}
+		reply.Close()
+		nodes[1].Deafen()
+		nodes[2].Deafen()
+		began := time.Now()
+		if err := nodes[0].Call(rpc.Hurried(t.Context(), true), 1, "/node/any", 0, nil); err == nil || time.Since(began) > 500*time.Millisecond {
+			t.Errorf("got %v after %v", err, time.Since(began))
+		}
+	})
+}

@@ -61,8 +61,8 @@ func (to *peer) sound() {
 	}()
 	go func() {
 		// A peer that can't hear may still finish a reply, and then be found late again.
-		for ping.Err() == nil {
-			if heard := to.heard.times.Load(); to.staysQuiet(ping, heard) {
+		for failed := map[*peer]bool{}; ping.Err() == nil; {
+			if heard := to.heard.times.Load(); to.staysQuiet(ping, heard, failed) {
 				to.markLate(heard)
 			}
 		}
@@ -70,17 +70,25 @@ func (to *peer) sound() {
 }
 
 // staysQuiet waits for as long as a ping may take, and reports whether the peer has newly shown itself late. It had been heard so many times.
-func (to *peer) staysQuiet(ping context.Context, heard uint64) bool {
+// A witness that is slow to answer, as on a connection that an earlier cut has left dead, is added to failed. The next gets twice as long.
+func (to *peer) staysQuiet(ping context.Context, heard uint64, failed map[*peer]bool) bool {
 	p := to.from
 	quietFor := func(d time.Duration) bool { return sleep.For(ping, d) && to.heard.times.Load() == heard }
-	if least := leastPingLooks * p.look(); !quietFor(p.pings.Late(0, least, least)) || to.isLate() {
+	least := leastPingLooks * p.look()
+	usual := p.pings.Late(0, least, least)
+	if !quietFor(usual) || to.isLate() {
 		return false
 	}
-	witness := p.witness(to)
+	witness := p.witness(to, failed)
 	if witness == nil {
 		return false
 	}
-	took, ok := witness.timePing(ping)
+	asking, cancel := context.WithTimeout(ping, usual<<min(len(failed), 8))
+	defer cancel()
+	took, ok := witness.timePing(asking)
+	if !ok {
+		failed[witness] = true
+	}
 	return ok && quietFor(witnessFactor*took)
 }
 
@@ -104,16 +112,28 @@ func (to *peer) timePing(ctx context.Context) (took time.Duration, ok bool) {
 	return time.Since(began), true
 }
 
-// witness returns another peer that has been answering, or nil. It needs a handshake only if all would.
-func (p *Peers) witness(against *peer) (best *peer) {
+// witness returns another peer, or nil. It prefers those that have not failed as one, and then those that need no handshake.
+func (p *Peers) witness(against *peer, failed map[*peer]bool) (best *peer) {
+	if p.self < 0 { // a client may have called no other sound node
+		for node := max(0, against.node-2); node <= against.node+2; node++ {
+			if p.addr(node) != "" {
+				p.peer(node)
+			}
+		}
+	}
 	most := 0.0
 	for _, other := range p.peers.Range {
 		to, draw := other.(*peer), rand.Float64()
-		if to == against || to.node == p.self || to.heard.times.Load() == 0 || to.isQuiet() {
+		if to == against || to.node == p.self || to.isQuiet() {
 			continue
 		}
-		if to.line.isOpen() {
-			draw++
+		for _, merit := range []bool{to.line.isOpen(), to.heard.times.Load() > 0} {
+			if merit {
+				draw++
+			}
+		}
+		if !failed[to] {
+			draw += 3
 		}
 		if draw >= most {
 			best, most = to, draw
