@@ -16,6 +16,7 @@ type answerer struct {
 	in      io.Reader
 	from    string
 	handler http.Handler
+	calls   *inHand
 	serving context.Context // as Serve was given it
 	// open ends with the connection, and so do the handlers.
 	open   context.Context
@@ -23,12 +24,12 @@ type answerer struct {
 }
 
 // takeOver answers the calls on a connection that has asked to be a pipe or a trunk.
-func takeOver(serving context.Context, w http.ResponseWriter, r *http.Request, handler http.Handler) {
+func takeOver(serving context.Context, w http.ResponseWriter, r *http.Request, handler http.Handler, calls *inHand) {
 	taken, buffered, err := http.NewResponseController(w).Hijack()
 	if err != nil {
 		return
 	}
-	a := &answerer{conn: taken.(*conn), from: r.RemoteAddr, handler: handler, serving: serving}
+	a := &answerer{conn: taken.(*conn), from: r.RemoteAddr, handler: handler, calls: calls, serving: serving}
 	early, _ := buffered.Peek(buffered.Reader.Buffered()) // it has that many
 	a.in = io.MultiReader(bytes.NewReader(bytes.Clone(early)), a.conn)
 	a.open, a.hungUp = context.WithCancel(context.WithoutCancel(r.Context()))

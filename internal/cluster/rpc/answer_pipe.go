@@ -52,6 +52,8 @@ func (a *answerer) answerPiped(h head, watch *time.Timer) bool {
 	body := &pipedRequest{from: a, left: max(0, h.size), watch: watch}
 	if body.left == 0 {
 		watch.Reset(watchAfter)
+	} else { // its reply waits for all of it, which may take long after the handler has ended
+		defer a.calls.track(h.header.Get(callHeader))()
 	}
 	w := &pipeWriter{replyHead: newReplyHead(0), request: body, out: outgoing{conn: a.conn}}
 	ok := a.handle(ctx, h, body, w) && w.finish()

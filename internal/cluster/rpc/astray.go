@@ -38,8 +38,7 @@ type inHand struct {
 
 func newInHand() *inHand { return &inHand{handlers: map[string]int{}} }
 
-func (h *inHand) track(r *http.Request) (done func()) {
-	id := CallID(r)
+func (h *inHand) track(id string) (done func()) {
 	h.add(id, 1)
 	return func() { h.add(id, -1) }
 }

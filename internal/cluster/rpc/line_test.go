@@ -74,8 +74,7 @@ func TestALongCallOutlastsItsOwnNodesHangUps(t *testing.T) {
 
 func TestACallSentTwiceIsInHandUntilBothHaveEnded(t *testing.T) {
 	calls := newInHand()
-	request := &http.Request{Header: http.Header{callHeader: {"a"}}}
-	first, second := calls.track(request), calls.track(request)
+	first, second := calls.track("a"), calls.track("a")
 	for _, step := range []struct {
 		end  func()
 		want string

@@ -161,3 +161,20 @@ func TestAReplyThatIsClosedEarlyKeepsItsPipeOnlyIfLittleIsLeft(t *testing.T) {
 		}
 	})
 }
+
+// The handler has then ended, but its reply waits for the rest of the request.
+func TestALongRequestThatIsRefusedOnASlowLinkIsSentOnce(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		nodes, calls := rpctest.New(t, 2), 0
+		nodes[1].Mux.HandleFunc("/node/work", func(w http.ResponseWriter, _ *http.Request) {
+			calls++
+			httperr.Write(w, errs.Overloaded.Errorf("the disk is full"))
+		})
+		nodes[0].Over(slowLink(t))
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		if _, err := fetch(ctx, nodes[0].Peers, "", make([]byte, 1<<20)); !errors.Is(err, errs.Overloaded) || calls != 1 {
+			t.Errorf("it was sent %d times, and gave %v", calls, err)
+		}
+	})
+}

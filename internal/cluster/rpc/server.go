@@ -74,7 +74,7 @@ func Serve(ctx context.Context, l net.Listener, id *trust.Identity, handler http
 		case strings.HasPrefix(r.URL.Path, Prefix) && !peer.IsNode:
 			httperr.Write(w, errs.Denied.Errorf("only nodes may call %s", Prefix))
 		case r.URL.Path != pingPath:
-			defer calls.track(r)()
+			defer calls.track(CallID(r))()
 			if peer.IsNode {
 				r = withHurry(withDue(r))
 			}
@@ -91,7 +91,7 @@ func Serve(ctx context.Context, l net.Listener, id *trust.Identity, handler http
 		HTTP2:     &http.HTTP2Config{MaxConcurrentStreams: maxCalls},
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if _, peer := r.Context().Value(connKey{}).(*conn).caller(); peer.IsNode && (r.URL.Path == pipePath || r.URL.Path == trunkPath) {
-				takeOver(ctx, w, r, answer) // each of whose calls is admitted or refused
+				takeOver(ctx, w, r, answer, calls) // each of whose calls is admitted or refused
 			} else {
 				answer(w, r)
 			}

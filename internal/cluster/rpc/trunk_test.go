@@ -90,15 +90,7 @@ func TestALongMessageOnASlowLinkIsNotTakenToHaveGoneAstray(t *testing.T) {
 			calls.Add(1)
 			return long[len(text):], nil
 		}))
-		nodes[0].Over(func(ctx context.Context, addr string) (net.Conn, error) {
-			near, far := net.Pipe()
-			c, err := memnet.Of(t).Dial(ctx, addr)
-			if err == nil {
-				go trickle(c, far)
-				go trickle(far, c)
-			}
-			return near, err
-		})
+		nodes[0].Over(slowLink(t))
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		for i, text := range []string{long, ""} {
@@ -108,6 +100,19 @@ func TestALongMessageOnASlowLinkIsNotTakenToHaveGoneAstray(t *testing.T) {
 			}
 		}
 	})
+}
+
+// slowLink dials connections that trickle.
+func slowLink(t *testing.T) rpc.Dial {
+	return func(ctx context.Context, addr string) (net.Conn, error) {
+		near, far := net.Pipe()
+		c, err := memnet.Of(t).Dial(ctx, addr)
+		if err == nil {
+			go trickle(c, far)
+			go trickle(far, c)
+		}
+		return near, err
+	}
 }
 
 // trickle carries 100 KB a second.
