@@ -59,6 +59,10 @@ func (h *Host) relay() catalog.Relay {
 	}
 	return func(ctx context.Context, prefix string, after int64) (changes catalog.Changes, err error) {
 		err = h.askRelay(ctx, relayPath, changesAfter{prefix, after}, &changes)
+		// Every revision since a restore with loss is above its incarnation.
+		if origin, _ := h.cfg.Identity.Origin(); err == nil && changes.Rev < int64(origin.Restored) {
+			err = errs.Unavailable.Errorf("this node's relay has run through a restore of the catalog")
+		}
 		return changes, err
 	}
 }
