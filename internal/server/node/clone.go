@@ -23,6 +23,8 @@ const (
 	cloneCheck  = 2 * time.Second // between checks
 	// firstWitnesses is how many other nodes are asked at the start. Later checks ask one.
 	firstWitnesses = 3
+	// witnessChecks is how many checks a witness is kept for.
+	witnessChecks = 30
 )
 
 var thisProcess = strconv.FormatUint(rand.Uint64(), 16)
@@ -85,10 +87,11 @@ func (c Config) drawWitnesses(most int) (witnesses []int) {
 }
 
 // leaveIfClone ends a copy that started while the node itself was out of reach.
-// It keeps a witness for as long as that answers, or each node would come to have a connection to every other.
+// It keeps a witness that answers for a while, or each node would come to have a connection to every other.
+// It keeps none for ever, since one may be unable to see the node, or be in the same snapshot.
 func (c Config) leaveIfClone(ctx context.Context, peers *rpc.Peers, witnesses []int) (err error) {
-	for err == nil && sleep.For(ctx, cloneCheck) {
-		if len(witnesses) == 0 {
+	for check := 1; err == nil && sleep.For(ctx, cloneCheck); check++ {
+		if len(witnesses) == 0 || check%witnessChecks == 0 {
 			witnesses = c.drawWitnesses(1)
 		}
 		witnesses, err = c.refuseClone(ctx, peers, witnesses[:min(1, len(witnesses))])
