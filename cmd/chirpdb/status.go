@@ -178,6 +178,7 @@ func (s clusterStatus) print(w io.Writer) {
 		fmt.Fprintf(w, "%d\t%s\t%t\t%s\t%d\t%s\t%s\t%s\n", n.Node, n.Address, n.Up, n.State, n.PID, sizeText(stored), busy, n.Problem)
 	}
 	fmt.Fprintln(w)
+	s.describeReleases(w)
 	if s.Storage == nil {
 		fmt.Fprintln(w, "The number of copies is unknown:", s.Problem)
 		return
@@ -233,6 +234,23 @@ func (s clusterStatus) print(w io.Writer) {
 		fmt.Fprintln(w, "Every row has two copies. Or it is sealed, and at least as safe.")
 	case s.Storage.Clear():
 		fmt.Fprintln(w, "Every row has two copies.")
+	}
+}
+
+// describeReleases says which of the nodes that answer run which release, if those differ.
+func (s clusterStatus) describeReleases(w io.Writer) {
+	nodes := map[string][]int{}
+	for _, n := range s.Nodes {
+		if release := cmp.Or(n.Release, "0.4.0 or earlier"); n.Cores > 0 {
+			nodes[release] = append(nodes[release], n.Node)
+		}
+	}
+	var parts []string
+	for _, release := range slices.Sorted(maps.Keys(nodes)) {
+		parts = append(parts, fmt.Sprintf("%v run %s", nodes[release], release))
+	}
+	if len(parts) > 1 {
+		fmt.Fprintf(w, "Nodes %s. Releases can't mix: install the latest of them on every node.\n", strings.Join(parts, ", and nodes "))
 	}
 }
 

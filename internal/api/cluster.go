@@ -71,6 +71,8 @@ type NodeStatus struct {
 	Waiting string `json:"waiting,omitempty"`
 	// Upgrading says that it serves only administration so far.
 	Upgrading bool `json:"upgrading,omitempty"`
+	// Release is that of its program, or empty up to 0.4.0.
+	Release string `json:"release"`
 	// Sees is how many nodes it takes to be up, itself included.
 	Sees     int             `json:"sees"`
 	Kernels  string          `json:"kernels"`

@@ -278,7 +278,7 @@ func (n *node) serveJoined(w http.ResponseWriter, r *http.Request) {
 }
 
 func (c Config) status() api.NodeStatus {
-	return api.NodeStatus{Kernels: fft.Kernels(), Cores: c.Cores, Memory: c.Memory}
+	return api.NodeStatus{Release: api.Release, Kernels: fft.Kernels(), Cores: c.Cores, Memory: c.Memory}
 }
 
 func (s *services) reachable(node int) bool {
