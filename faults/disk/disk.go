@@ -25,6 +25,7 @@ const (
 	Full   Ailment = "full"   // it has no room, and says so
 	Quota  Ailment = "quota"  // it claims to have room, and refuses writes
 	Slow   Ailment = "slow"   // each sync of a file takes over a second
+	Hung   Ailment = "hung"   // no call returns until it is cured
 )
 
 // The kinds of note, each a directory of files named as the segment's are.
@@ -121,6 +122,9 @@ func (d *disk) dawdle() {
 
 // unless runs do if the disk has none of some ailments, and has not failed.
 func (d *disk) unless(do func() error, ailments ...Ailment) error {
+	for d.has(Hung) {
+		time.Sleep(10 * time.Millisecond)
+	}
 	if d.has(Failed) {
 		return syscall.EIO
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"net/http"
 	"os"
 	"slices"
 	"strings"
@@ -80,6 +81,7 @@ type process struct {
 	node     int
 	identity *trust.Identity
 	sockets  *memnet.Sockets
+	handler  atomic.Pointer[http.Handler] // once it serves
 	life     context.Context
 	kill     context.CancelFunc
 	// asked ends when the node is asked to stop.

@@ -41,6 +41,10 @@ const (
 	Blackout    Fault = "blackout"     // every node loses power once it is done
 	LateStart   Fault = "late-start"   // so they do, and the node that has done it starts after the others
 
+	// These are aimed at hedges.
+	Blink Fault = "blink" // the node falls silent before or after it does it, for too short a time to be found out of reach
+	Twin  Fault = "twin"  // another node does it at the same time, and the caller hears whichever is first
+
 	// These outlast the scenario, which must go on without the node.
 	Die         Fault = "die"          // the node that has done it loses power
 	LoseCatalog Fault = "lose-catalog" // that node can no longer reach the catalog, but still answers
@@ -77,6 +81,12 @@ func undrawnFaultsAt(name string) (faults []Fault) {
 	}
 	if startsWith("post:", "put:", "delete:", "commit:") {
 		faults = append(faults, LateStart)
+	}
+	if startsWith("post:", "get:", "call:job", "call:tiles", "call:replica", "disk:sync") && name != "get:hold" {
+		faults = append(faults, Blink)
+	}
+	if startsWith("post:", "put:", "delete:") {
+		faults = append(faults, Twin)
 	}
 	return faults
 }
@@ -200,6 +210,12 @@ func inflict[T any](ctx context.Context, in *injector, s step, f Fault, draw flo
 		c.restart(later, s.callee)
 	case LoseCatalog:
 		in.atEnd(c.network.Cut(memnet.Cut{Machine: s.callee.node, Port: catalogPort}))
+	case Blink:
+		silence := time.Duration((0.25 + 1.5*draw) * float64(time.Second))
+		time.AfterFunc(silence, c.network.Cut(memnet.Cut{Machine: s.callee.node}))
+		if silence/time.Microsecond%2 == 0 { // as if it were paused
+			sleep.For(s.callee.life, silence)
+		}
 	default:
 	}
 	if f != Fail && f != Full && f != Late {
@@ -243,6 +259,7 @@ func inflict[T any](ctx context.Context, in *injector, s step, f Fault, draw flo
 
 // intercept makes steps of the calls that a process is sent.
 func (p *process) intercept(next http.Handler) http.Handler {
+	p.handler.Store(&next)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		s := step{name: "call:" + kindOf(strings.TrimPrefix(r.URL.Path, rpc.Prefix)), caller: memnet.MachineAt(r.RemoteAddr), callee: p}
 		p.note(s)
@@ -263,16 +280,11 @@ func (p *process) intercept(next http.Handler) http.Handler {
 		if err != nil {
 			f = Fail
 		}
-		reply, ok := inflict(r.Context(), p.faults, s, f, draw, func(ctx context.Context) (reply *httptest.ResponseRecorder) {
-			defer func() { // a handler may break off its reply
-				if cause := recover(); cause != nil && cause != http.ErrAbortHandler { //nolint:errorlint // it is thrown bare
-					panic(cause)
-				}
-			}()
-			again, recorder := r.Clone(ctx), httptest.NewRecorder()
-			again.Body = io.NopCloser(bytes.NewReader(body))
-			next.ServeHTTP(recorder, again)
-			return recorder
+		reply, ok := inflict(r.Context(), p.faults, s, f, draw, func(ctx context.Context) *httptest.ResponseRecorder {
+			if f == Twin {
+				return p.race(draw, func(h http.Handler) *httptest.ResponseRecorder { return record(context.WithoutCancel(ctx), h, r, body) })
+			}
+			return record(ctx, next, r, body)
 		})
 		if !ok || reply == nil {
 			panic(http.ErrAbortHandler)
@@ -281,6 +293,36 @@ func (p *process) intercept(next http.Handler) http.Handler {
 		w.WriteHeader(reply.Code)
 		_, _ = reply.Body.WriteTo(w) // the caller has gone if this fails
 	})
+}
+
+// record returns a handler's reply to a copy of a request, or nil if it broke that off.
+func record(ctx context.Context, h http.Handler, r *http.Request, body []byte) *httptest.ResponseRecorder {
+	defer func() {
+		if cause := recover(); cause != nil && cause != http.ErrAbortHandler { //nolint:errorlint // it is thrown bare
+			panic(cause)
+		}
+	}()
+	again, recorder := r.Clone(ctx), httptest.NewRecorder()
+	again.Body = io.NopCloser(bytes.NewReader(body))
+	h.ServeHTTP(recorder, again)
+	return recorder
+}
+
+// race has this node and the next take one request, and returns the first reply. The other node goes on, as if it had missed the hang-up.
+func (p *process) race(draw float64, ask func(http.Handler) *httptest.ResponseRecorder) *httptest.ResponseRecorder {
+	p.mu.Lock()
+	other := p.machines[(p.node+1)%len(p.machines)].process
+	p.mu.Unlock()
+	replies := make(chan *httptest.ResponseRecorder, 2)
+	for i, node := range []*process{p, other} {
+		if h := node.handler.Load(); h != nil {
+			p.faults.pending.Go(func() {
+				time.Sleep(time.Duration(float64(i) * draw * draw * float64(10*time.Millisecond)))
+				replies <- ask(*h)
+			})
+		}
+	}
+	return <-replies
 }
 
 // beforeDisk makes a step of a disk's operation. A crash or a stall comes before the operation, and so after the last.

@@ -32,6 +32,7 @@ var (
 	most  = flag.Int("most", 0, "enumerate faults at up to this many steps of each name, where 0 takes a sample")
 	drawn = flag.Int("drawn", 0, "with -most, also run this many seeds of each scenario with drawn faults")
 	steps = flag.String("steps", "", "do faults only at the steps whose names match this `pattern`")
+	kinds = flag.String("faults", "", "do only the faults whose names match this `pattern`")
 	shard = flag.String("shard", "0/1", "run only the `I/N`th share of the scenarios, or with -most of their cases")
 )
 
@@ -115,7 +116,7 @@ func TestOneCase(t *testing.T) {
 func sample(t *testing.T, quiet Case) []Case {
 	first := quiet
 	first.Drawn = 3
-	cases := slices.DeleteFunc(Enumerate(quiet, run(t, first).Steps, 1), func(c Case) bool { return c.Fault == LateStart }) // which has a test of its own
+	cases := slices.DeleteFunc(Enumerate(quiet, run(t, first).Steps, 1), func(c Case) bool { return c.Fault == LateStart || c.Fault == Blink || c.Fault == Twin }) // which have tests of their own
 	if len(cases) == 0 {
 		return nil
 	}
@@ -125,10 +126,10 @@ func sample(t *testing.T, quiet Case) []Case {
 // enumerate returns the cases that the flags ask for. The steps of an idle cluster recur in
 // every scenario, so each of the others takes only a fifth of the faults there.
 func enumerate(t *testing.T, quiet Case, idle map[string]int) (cases []Case) {
-	wanted := regexp.MustCompile(*steps)
+	wanted, wantedFault := regexp.MustCompile(*steps), regexp.MustCompile(*kinds)
 	if quiet.Scenario != "crowd" { // whose steps differ from run to run
 		cases = slices.DeleteFunc(Enumerate(quiet, run(t, quiet).Steps, *most), func(c Case) bool {
-			return quiet.Scenario != "idle" && idle[c.Step] > 0 && c.hash()>>32%5 != 0 || !wanted.MatchString(c.Step)
+			return quiet.Scenario != "idle" && idle[c.Step] > 0 && c.hash()>>32%5 != 0 || !wanted.MatchString(c.Step) || !wantedFault.MatchString(string(c.Fault))
 		})
 	}
 	for i := range uint64(*drawn) {
@@ -235,6 +236,19 @@ func TestPromisesHoldWhenANodeStartsAfterTheOthers(t *testing.T) {
 	for i, step := range []string{"post:ingest.batch", "post:ingest.batch", "post:ingest.close", "post:jobs"} {
 		c := Case{Scenario: []string{"ingest", "append", "ingest", "transpose"}[i], Seed: uint64(i), Fault: LateStart, Step: step, Nth: 1}
 		if run(t, c).Struck == 0 {
+			t.Errorf("%s met no fault", c)
+		}
+	}
+}
+
+func TestPromisesHoldWhenCallsAreHedged(t *testing.T) {
+	for i, c := range []Case{
+		{Scenario: "append", Fault: Twin, Step: "post:ingest.batch", Nth: 1},
+		{Scenario: "transpose", Fault: Twin, Step: "post:jobs", Nth: 1},
+		{Scenario: "ingest", Fault: Blink, Step: "call:replica.put", Nth: 2},
+		{Scenario: "subbands", Fault: Blink, Step: "call:job.run", Nth: 2},
+	} {
+		if c.Seed = uint64(i); run(t, c).Struck == 0 {
 			t.Errorf("%s met no fault", c)
 		}
 	}
