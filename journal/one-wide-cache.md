@@ -47,10 +47,13 @@ It also replaces the several sets that a popular short signal had on hundreds of
 | And keeping | 1.97, 5.40, 8.74 | 10.5, 11.6 |
 | Narrow sets, on a later build with cheaper calls | 1.29, 3.49, 5.91 | 10.4, 11.3 |
 | That build with one ring, keeping, and filling at close | 1.34, 4.41, 6.84 | 11.3, 12.0 |
+| The same, with the [mistakes](#mistakes) mended | 1.55, 4.13, 6.44 | 11.1, 11.8 |
+| Seed 2: narrow sets on the later build | 2.00, 6.04, 8.55 | 12.3, 13.2 |
+| Seed 2: as built | 1.47, 5.03, 8.31 | 10.6, 11.3 |
 
-**These show no gain, and the last pair a loss.** The slowest jobs were queued for half of their time in every run. With one ring the admitter ran a quarter as many jobs on 11 nodes or fewer, since narrow plans had lost their free rows. All the ring's runs had the first [mistake](#mistakes) below.
+**One seed lost a sixth and the other gained as much, so these show no gain.** The slowest jobs were queued for about half of their time. With one ring the admitter ran a third as many jobs on 11 nodes or fewer, since narrow plans had lost their free rows.
 
-Filling at close moved a further 1.3 GB before the jobs began, which is 0.4 bytes for each of their samples.
+Filling at close moved a further 1.1 to 1.4 GB before the jobs began, which is 0.3 to 0.5 bytes for each of their samples.
 
 | A job with a sweep of 0.12 to 0.22 of its length | Rows | Series and second copy |
 |---|---|---|
@@ -79,9 +82,11 @@ A popular filter's nodes do keep the response's pieces. The real cure is to stor
 
 | Seconds | | Bytes a sample |
 |---|---|---|
-| With a spare | 2.18, 1.28 | 1.6, 1.0 |
+| With a spare | 2.18, 1.28, 1.22 | 1.6, 1.0, 0.9 |
 | With none, as planned | 2.68, 2.39 | 3.7, 3.4 |
 | With none, by `--placement stay` | 2.38 | 3.5 |
+| With none, forced through a cold cache | 3.47, 2.92 | 3.9, 3.4 |
+| The job after that | 1.59 | 1.5 |
 
-**The aim of 1.3 times is missed: it is 1.1 to 2.1.** No cache helps a first job, which must move the second twins' rows once whatever becomes of them. The rows that it fetched take 1.3 s of each link alone, as long as the whole job with a spare.
+**The aim of 1.3 times is missed: by the medians it is 1.9, and 2.5 through the cache.** No cache helps a first job, which must move the second twins' rows once whatever becomes of them. The rows that it fetched take 1.3 s of each link alone, as long as the whole job with a spare.
 To come near that, a node would have to fetch for its far run while it computes its own. So the planner leaves the first job alone, and has the cache filled behind it if that pays.
