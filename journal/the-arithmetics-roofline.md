@@ -51,3 +51,20 @@ The table also shows that a split slows with its step four times as fast as was 
 A round can't fit the level-2 cache: at a sweep of 2^25 its overlap alone takes about a megabyte.
 
 What is left is a few percent each, by the profile: one set of multipliers for both polarisations, a check of the packed result in place of packing it twice, and no sums in the twin that does not check.
+
+## Whole jobs: the targets are missed
+
+These have all the changes of [the overlaps](overlaps.md) too, and the cheaper calls between nodes. They are 2^29 samples on 7 two-core nodes with links of 1,600 Mbit/s, in turn: medians of three, in seconds. Every result was checked.
+
+| | f4416be1 | After |
+|---|---|---|
+| DM 71 | 2.43, 2.60; 2.09 | 2.44, 2.50; 2.29 while it was profiled |
+| DM 500 | 4.30, with 5.4 wire bytes a sample | 4.40, with 5.0 |
+
+**So a lone job is no quicker,** where 1.4 times was wanted. At DM 71 the cores are full: about 62% arithmetic, and 31% preempted. The roofline leaves 13% of the first to gain.
+At DM 500 the sweep is half of that signal. The links stand idle while it is split, and then the cores wait for them for 45% of the job. Only another order of tasks can overlap the two.
+
+On two cores, FFTW-MPI stored 2^26 samples in 3.20 s. Three nodes took 0.95 and 0.95 s, and with f4416be1 1.17 and 1.05. That is a lead of 3.4, against 2.9, where 4 was wanted. Sixteen cores were not timed.
+
+One crowd of 45 nodes ran with the overlaps, slivers, padding and digests, and one without. Its p95 was 8.5 s against 5.8, and it sent 9.1 bytes a sample against 10.0. The first run spent 2.5 times as long zeroing new pages.
+It came just after a test that had used much memory, and its splits still read new pages before writing them. We mended the second cause, and did not run the pair again.
