@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
@@ -19,6 +21,13 @@ type marks struct {
 	versions *version.Store
 	// tried holds the time of the last failure of the work for each mark.
 	tried sync.Map
+	// warnings keeps a cause that fails every version from filling the log.
+	warnings *rate.Limiter
+}
+
+func newMarks(versions *version.Store) *marks {
+	const atOnce, apart = 8, 60 // warnings, and then ticks
+	return &marks{versions: versions, warnings: rate.NewLimiter(rate.Every(apart*versions.Pace), atOnce)}
 }
 
 // eachMarked works on each version that has a mark under a prefix, and before end if that is set. It deletes the marks of those that are done,
@@ -33,7 +42,7 @@ func (m *marks) eachMarked(ctx context.Context, prefix, end, warning string, wor
 			return nil
 		} else if err != nil {
 			expected := errors.Is(err, errOpen) || errors.Is(err, version.ErrSpareShared)
-			if m.tried.Store(e.Key, monotonic.Now()); !failedBefore && !expected {
+			if m.tried.Store(e.Key, monotonic.Now()); !failedBefore && !expected && m.warnings.Allow() {
 				slog.Warn(warning, "signal", version.RefIn(e.Key), "error", err)
 			}
 			return nil

@@ -46,7 +46,7 @@ func (rw *Rewriter) Routes(mux *http.ServeMux) {
 
 // JanitorDuties returns the background work that only the janitor does.
 func (rw *Rewriter) JanitorDuties() []upkeep.Duty {
-	pace, marked := rw.versions.Pace, &marks{versions: rw.versions}
+	pace, marked := rw.versions.Pace, newMarks(rw.versions)
 	sealer := &sealer{rw, marked, semaphore.NewWeighted(sealWidth)}
 	return []upkeep.Duty{
 		{What: "mending versions", Every: pace, Step: func(ctx context.Context) error {

@@ -12,7 +12,9 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/upkeep"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
@@ -53,7 +55,7 @@ func (rw *Rewriter) sealNow(ctx context.Context, caller api.Caller, v *version.V
 		}
 	}
 	for try := 1; !v.IsJoin(); try++ {
-		err := rw.recode(ctx, v.Ref(), written, func(v *version.Version, has version.Stripes) (placement.Code, error) {
+		err := rw.recode(ctx, v.Ref(), written, false, func(v *version.Version, has version.Stripes) (placement.Code, error) {
 			code := rw.versions.RoomForStripes().CodeFor(has.Code)
 			if err := version.MustOwn(caller, v.Owner, v.Name); err != nil {
 				return code, err
@@ -97,7 +99,8 @@ func (rw *Rewriter) codeFor(v *version.Version, has version.Stripes) (code place
 }
 
 // recode moves a version's rows into the code that choose gives, unless they are all in whole stripes of that. It waits for any other recoding of the name.
-func (rw *Rewriter) recode(ctx context.Context, ref signal.Ref, written *atomic.Int64, choose func(*version.Version, version.Stripes) (placement.Code, error)) error {
+// If the work recurs until it succeeds, it begins no seal that is seen to be in vain.
+func (rw *Rewriter) recode(ctx context.Context, ref signal.Ref, written *atomic.Int64, recurs bool, choose func(*version.Version, version.Stripes) (placement.Code, error)) error {
 	var release func()
 	defer func() {
 		if release != nil {
@@ -113,12 +116,6 @@ func (rw *Rewriter) recode(ctx context.Context, ref signal.Ref, written *atomic.
 		if err != nil || code == has.Code && code == v.Code() && !has.MustGo(rw.versions.RoomForStripes()) {
 			return err
 		}
-		if release == nil {
-			if release, err = rw.versions.AwaitSealing(ctx, ref.Name); err != nil {
-				return err
-			}
-			return version.ErrRaced
-		}
 		if err := rw.versions.NoteSealTried(ctx, ref); err != nil {
 			return err
 		}
@@ -127,6 +124,18 @@ func (rw *Rewriter) recode(ctx context.Context, ref signal.Ref, written *atomic.
 		if err != nil {
 			return err
 		}
+		if release == nil {
+			if first := codes[chain[0].Version]; recurs && !first.IsCopies() && !has.MustGo(rw.versions.RoomForStripes()) { // stripes that must go may leave lost rows behind
+				if err := rw.mayEncode(ctx, chain[0], cmp.Or(base, &version.Record{}).Samples, first); err != nil {
+					sleep.For(ctx, rw.versions.Pace/4) // every recording may be waiting for the same thing
+					return err
+				}
+			}
+			if release, err = rw.versions.AwaitSealing(ctx, ref.Name); err != nil {
+				return err
+			}
+			return version.ErrRaced
+		}
 		m := rw.newMover(segment.Background, written)
 		m.unasked = true
 		return m.rewrite(ctx, chain, base, func(next *version.Record) {
@@ -134,6 +143,29 @@ func (rw *Rewriter) recode(ctx context.Context, ref signal.Ref, written *atomic.
 			m.place, m.code = inPlace(next.OnSegments), codes[next.Version]
 		})
 	})
+}
+
+// mayEncode returns nil if there are nodes and room for the stripes of a version's pieces from some sample on, and each of those is in reach. It writes nothing.
+func (rw *Rewriter) mayEncode(ctx context.Context, v *version.Version, from int64, code placement.Code) error {
+	if _, err := rw.tableFor(rw.files.Roster(), code); err != nil {
+		return err
+	}
+	var bytes int64
+	pieces := v.All().Search(rw.env.Opener(ctx, segment.Background, v.Groups), func(t manifest.Totals) bool { return from == 0 || t.To > from })
+	for p, err := range pieces {
+		if bytes += p.Size; err != nil {
+			return rw.env.RacedOr(ctx, v, err)
+		}
+	}
+	if err := rw.roomForParity(code, bytes); err != nil {
+		return err
+	}
+	return rw.env.RacedOr(ctx, v, upkeep.Surveyor(rw.versions.SurveyCopies).All(ctx, v.Groups, pieces, replica.ByName, func(chunk upkeep.Surveyed) error {
+		if slices.ContainsFunc(chunk.Found, func(found []replica.Condition) bool { return replica.ReadableCopies(found) == 0 }) {
+			return errs.Unavailable.Errorf("some rows of %s are lost or out of reach: see `chirpdb cluster status`", v.Ref())
+		}
+		return nil
+	}))
 }
 
 // toRecode returns the versions that must move for v to have its code, the oldest first, and any base that they continue.

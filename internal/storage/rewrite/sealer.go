@@ -109,10 +109,10 @@ func (s *sealer) seal(ctx context.Context, ref signal.Ref) error {
 	var written atomic.Int64
 	for _, e := range last {
 		if _, failed := s.marks.tried.Load(e.Key); !failed && version.RefIn(e.Key) != ref {
-			_ = s.recode(ctx, version.RefIn(e.Key), &written, s.choose) // it has a mark of its own
+			_ = s.recode(ctx, version.RefIn(e.Key), &written, true, s.choose) // it has a mark of its own
 		}
 	}
-	err = s.recode(ctx, ref, &written, func(v *version.Version, has version.Stripes) (placement.Code, error) {
+	err = s.recode(ctx, ref, &written, true, func(v *version.Version, has version.Stripes) (placement.Code, error) {
 		if v.Dropped && !v.InTrash && !has.IsCopies() {
 			if err := s.leaveToAppends(ctx, v.Name); err != nil {
 				return has.Code, err
@@ -130,7 +130,7 @@ func (s *sealer) seal(ctx context.Context, ref signal.Ref) error {
 
 // SealMarked does now what the janitor does for a marked version.
 func (rw *Rewriter) SealMarked(ctx context.Context, ref signal.Ref) error {
-	s := sealer{rw, &marks{versions: rw.versions}, semaphore.NewWeighted(1)}
+	s := sealer{rw, newMarks(rw.versions), semaphore.NewWeighted(1)}
 	return version.UntilSettled(ctx, func() error { return s.seal(ctx, ref) })
 }
 

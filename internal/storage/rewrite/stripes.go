@@ -30,9 +30,8 @@ const (
 // A long seal meets repairs and rebalances, and a group that has moved takes no new stripe.
 // So if any has moved, it goes through its own list again, and writes afresh only the stripes that could not be committed.
 func (m *rowMover) encode(ctx context.Context, w *version.Mover, pieces iter.Seq2[replica.Piece, error], all manifest.Totals, look upkeep.Surveyor) error {
-	roster, parity := m.files.Roster(), (all.Bytes-w.Totals().Bytes)/int64(w.Code().K)*int64(w.Code().M)
-	if free, known := roster.Unpromised(); known && parity > free/2 { // a try that ran out would have filled the disks under users' work
-		return errs.Overloaded.Errorf("the stripes need %d MiB before the old files can go, and may take only half of the %d that are free: drop signals, or add disks", parity>>20, free>>20)
+	if err := m.roomForParity(w.Code(), all.Bytes-w.Totals().Bytes); err != nil {
+		return err
 	}
 	var count int64 // the totals don't give it, since a move may have split the base's pieces
 	for _, err := range pieces {
@@ -40,7 +39,7 @@ func (m *rowMover) encode(ctx context.Context, w *version.Mover, pieces iter.Seq
 			return err
 		}
 	}
-	size, placesRev := placement.Lap(len(roster.Nodes), count, w.Code()), w.Groups.Rev
+	size, placesRev := placement.Lap(len(m.files.Roster().Nodes), count, w.Code()), w.Groups.Rev
 	for pass := 1; ; pass++ {
 		for lap, err := range manifest.Laps(pieces, size) {
 			if err == nil {
@@ -62,6 +61,15 @@ func (m *rowMover) encode(ctx context.Context, w *version.Mover, pieces iter.Seq
 		}
 		placesRev = groups.Rev
 	}
+}
+
+// roomForParity returns an error unless that of so many bytes fits with room to spare. A try that ran out would have filled the disks under users' work.
+func (rw *Rewriter) roomForParity(code placement.Code, bytes int64) error {
+	parity := bytes / int64(code.K) * int64(code.M)
+	if free, known := rw.files.Roster().Unpromised(); known && parity > free/2 {
+		return errs.Overloaded.Errorf("the stripes need %d MiB before the old files can go, and may take only half of the %d that are free: drop signals, or add disks", parity>>20, free>>20)
+	}
+	return nil
 }
 
 // encodeLap replaces each of a batch of pieces with its form in a sound stripe of w.
@@ -207,6 +215,15 @@ func withSpare(sealed, was replica.Piece) replica.Piece {
 // deal plans the stripes of some pieces, given where each may stay.
 func (rw *Rewriter) deal(code placement.Code, stays []placement.Slots) ([]placement.Dealt, error) {
 	roster := rw.files.Roster()
+	table, err := rw.tableFor(roster, code)
+	if err != nil {
+		return nil, err
+	}
+	return placement.Deal(roster, code, table, stays, rand.Uint64()), nil
+}
+
+// tableFor returns the sets of sites that can take a stripe now, or an error if there is none.
+func (rw *Rewriter) tableFor(roster *replica.Roster, code placement.Code) ([]placement.Slots, error) {
 	view := rw.versions.View(roster)
 	usable := func(site replica.Site) bool {
 		f := view(site)
@@ -220,5 +237,5 @@ func (rw *Rewriter) deal(code placement.Code, stays []placement.Slots) ([]placem
 		return nil, errs.Unavailable.Errorf("stripes of %s need %d nodes that are up, have room and are not under maintenance, with at most %d in a rack: see `chirpdb cluster status`",
 			code, code.Width(), code.M)
 	}
-	return placement.Deal(roster, code, table, stays, rand.Uint64()), nil
+	return table, nil
 }
