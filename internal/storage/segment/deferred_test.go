@@ -114,6 +114,11 @@ func TestAReceiptLapsesIfItsFileMayHaveBeenLost(t *testing.T) {
 			_ = write(t, s, segment.Name{Owner: 3}, noise(1))
 			return s
 		},
+		"the sync of a note that another file is rotten": func(_ *testing.T, disk *timedDisk, s *segment.Segment) *segment.Segment {
+			failOnce(disk, "syncdir", syscall.EIO)
+			s.NoteWrong(segment.Name{Owner: 3})
+			return s
+		},
 		"a disk that failed and returned": func(t *testing.T, disk *timedDisk, s *segment.Segment) *segment.Segment {
 			failOnce(disk, "create", syscall.EIO)
 			if write(t, s, segment.Name{Owner: 3}, noise(1)) == nil || !s.Probe() {

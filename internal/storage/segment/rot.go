@@ -21,7 +21,7 @@ func (s *Segment) noteRotten(name Name) {
 	s.rotten[name] = true
 	s.mu.Unlock()
 	if !known {
-		_ = s.unlessHung(func() error { return touch(s.disk, rottenPrefix+name.String()) }) // a disk that refuses this will soon have failed
+		_ = s.unlessHung(func() error { return touch(sharedDir{s.disk, s}, rottenPrefix+name.String()) }) // a disk that refuses this will soon have failed
 	}
 	s.damaged(name)
 }
@@ -73,7 +73,7 @@ func (s *Segment) SetRuined(name Name, ruined bool) {
 	s.mu.Unlock()
 	// Without a note the search is made again. One that stays goes when a sound copy is seen.
 	if ruined && !was {
-		_ = s.unlessHung(func() error { return touch(s.disk, note) })
+		_ = s.unlessHung(func() error { return touch(sharedDir{s.disk, s}, note) })
 	} else if was && !ruined {
 		_ = s.unlessHung(func() error { return s.disk.Remove(note) })
 	}

@@ -112,6 +112,9 @@ func (s *Segment) mayBeOld(e Entry) bool {
 func (s *Segment) markSorted(restore int64) error {
 	unmarked, err := s.unmarked(restore)
 	for _, d := range unmarked {
+		if d == directories(s.disk)[0] { // the others take no new files
+			d = sharedDir{d, s}
+		}
 		if err := d.Sync(); err != nil { // the moves must be durable before the marker is
 			return err
 		}

@@ -145,6 +145,22 @@ func (s *Segment) syncNames(failures int64) error {
 	return nil
 }
 
+// sharedDir is a segment's directory, for those who sync it beside its writers. A failure may have dropped their names too, so it is counted as syncNames does.
+type sharedDir struct {
+	Disk
+	of *Segment
+}
+
+func (d sharedDir) Sync() error {
+	d.of.names.Lock()
+	defer d.of.names.Unlock()
+	err := d.Disk.Sync()
+	if err != nil {
+		d.of.names.failures.Add(1)
+	}
+	return err
+}
+
 // fill writes a file.
 func (s *Segment) fill(ctx context.Context, c Class, f File, name Name, in contents) error {
 	if in.image {
