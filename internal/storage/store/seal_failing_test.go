@@ -83,13 +83,14 @@ func TestSealsThatLackNodesFloodNeitherTheLogNorTheCatalog(t *testing.T) {
 func TestASealThatHasFailedIsTriedAgainOnlyAfterAPause(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		c := newCluster(t, 8)
-		c.ingestSmall("x", 1, api.Distribution{})
 		var mended atomic.Bool
 		var calls atomic.Int64
 		for node := range c.routes {
 			c.refuse(node, "/node/replica/seal", func() bool { calls.Add(1); return !mended.Load() })
 		}
-		c.run().soon(func() error { return errIf(calls.Load() == 0) })
+		c.run().awaitAudits() // a try that fails in another epoch than it began in has no pause
+		c.ingestSmall("x", 1, api.Distribution{})
+		c.soon(func() error { return errIf(calls.Load() == 0) })
 		time.Sleep(upkeep.RetryPaces / 2 * testPace) // one try deals its stripe five times, a tick apart
 		mended.Store(true)
 		tried := calls.Load()
