@@ -28,7 +28,7 @@ func (rep *Repairer) showsMargin(ctx context.Context, h placement.Housed, view p
 // It then returns ErrRaced. It also does so if a site becomes unsound while it is being filled.
 func (rep *Repairer) finishMoveQuickly(ctx context.Context, sh upkeep.Shard, place placement.Place) (held placement.Cause, _ error) {
 	s := rep.versions
-	changed, roster := s.Members.Changed(), rep.files.Roster()
+	roster := rep.files.Roster()
 	laggards := place.Laggards(s.View(roster))
 	for _, slot := range laggards {
 		size, short := rep.sizeOfGroup(ctx, sh, place.Homes, 0)
@@ -38,20 +38,8 @@ func (rep *Repairer) finishMoveQuickly(ctx context.Context, sh upkeep.Shard, pla
 			return "", err
 		}
 	}
-	filling, stop := context.WithCancelCause(ctx)
-	defer stop(nil)
-	go func() {
-		for {
-			select {
-			case <-filling.Done():
-				return
-			case <-changed:
-			}
-			if changed = s.Members.Changed(); len(place.Laggards(s.View(rep.files.Roster()))) > len(laggards) {
-				stop(version.ErrRaced)
-			}
-		}
-	}()
+	filling, stop := s.Until(ctx, version.ErrRaced, func(view placement.View) bool { return len(place.Laggards(view)) > len(laggards) })
+	defer stop()
 	held, err := rep.finishMove(filling, sh, place)
 	if errors.Is(context.Cause(filling), version.ErrRaced) {
 		return "", version.ErrRaced

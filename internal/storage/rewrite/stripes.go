@@ -141,7 +141,7 @@ func (m *rowMover) encodeRest(ctx context.Context, w *version.Mover, lap []repli
 			orders[i].Pieces[role] = located[at[piece]]
 		}
 	}
-	made, failures := m.files.SealAll(ctx, orders)
+	made, failures := m.sealQuickly(ctx, orders)
 	for i, stripe := range stripes {
 		if failures[i] != nil {
 			continue
@@ -155,6 +155,30 @@ func (m *rowMover) encodeRest(ctx context.Context, w *version.Mover, lap []repli
 		m.moved.Add(made[i].Copied)
 	}
 	return cmp.Or(failures...)
+}
+
+var errSlowHome = errs.Unavailable.Errorf("a node or disk became slow while it was being given stripes: try again")
+
+// sealQuickly is SealAll, but gives up the stripes that are left if one of their homes becomes slow.
+// They would fill its link, and so hold up the rebuild of any rows whose last copy is there.
+func (m *rowMover) sealQuickly(ctx context.Context, orders []replica.Sealing) ([]replica.Sealed, []error) {
+	roster, sound := m.files.Roster(), map[replica.Site]bool{}
+	for _, o := range orders {
+		for _, home := range o.Homes {
+			sound[home] = roster.Sound(home)
+		}
+	}
+	sealing, stop := m.versions.Until(ctx, errSlowHome, func(view placement.View) bool {
+		return slices.ContainsFunc(roster.Sites, func(site replica.Site) bool { return sound[site] && view(site).Unsound })
+	})
+	defer stop()
+	made, failures := m.files.SealAll(sealing, orders)
+	for i, err := range failures {
+		if err != nil {
+			failures[i] = cmp.Or(context.Cause(sealing), err)
+		}
+	}
+	return made, failures
 }
 
 // unwritten returns a lost piece as w is to list it among stripes. The piece names its old files, which a read tries in case they have come back.
@@ -229,7 +253,11 @@ func (rw *Rewriter) tableFor(roster *replica.Roster, code placement.Code) ([]pla
 		f := view(site)
 		return !view.Spent(site) && !f.Out() && !f.Full && !f.Maintained
 	}
-	table := placement.Table(roster, code, func(site replica.Site) bool { return usable(site) && !view.Unfit(site) })
+	fit := func(site replica.Site) bool { return usable(site) && !view.Unfit(site) }
+	table := placement.Table(roster, code, func(site replica.Site) bool { return fit(site) && roster.Sound(site) })
+	if len(table) == 0 { // without those that are slow
+		table = placement.Table(roster, code, fit)
+	}
 	if len(table) == 0 { // without the nodes that flap
 		table = placement.Table(roster, code, usable)
 	}

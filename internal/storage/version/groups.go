@@ -327,3 +327,19 @@ func (s *Store) LeaveFull(ctx context.Context, g placement.Group, full replica.S
 	place.Next = &goal
 	return cmp.Or(s.SetPlace(ctx, g, place), ErrRaced)
 }
+
+// Until returns a context that ends with some cause as soon as the nodes are in a state that ends reports.
+func (s *Store) Until(ctx context.Context, cause error, ends func(placement.View) bool) (context.Context, context.CancelFunc) {
+	ctx, stop := context.WithCancelCause(ctx)
+	go func() {
+		for changed := s.Members.Changed(); !ends(s.View(s.Files.Roster())); changed = s.Members.Changed() {
+			select {
+			case <-ctx.Done():
+				return
+			case <-changed:
+			}
+		}
+		stop(cause)
+	}()
+	return ctx, func() { stop(nil) }
+}
