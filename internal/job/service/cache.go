@@ -50,10 +50,11 @@ func caching(problem *worker.Problem, nodes []load.Report) plan.Caching {
 func (s *Service) fillCache(problem *worker.Problem, ring []int, awaited bool) {
 	ctx, cancel := context.WithTimeout(s.life, replica.CacheLasts)
 	defer cancel()
-	if !s.Store.Files.FillCaches(ctx, problem.HomesOn(ring), problem.Listed[0].Pieces, awaited) || awaited {
-		return
+	pieces, err := problem.StoredPieces(ctx)
+	if err == nil && s.Store.Files.FillCaches(ctx, problem.HomesOn(ring), pieces, awaited) && !awaited {
+		err = s.noteCache(ctx, problem.Inputs[0].Ref(), ring)
 	}
-	if err := s.noteCache(ctx, problem.Inputs[0].Ref(), ring); err != nil {
+	if err != nil {
 		slog.Debug("a cache was not recorded", "signal", problem.Inputs[0].Ref(), "cause", err)
 	}
 }

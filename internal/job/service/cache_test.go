@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -217,6 +218,37 @@ func TestAJobIsRefusedForRoomOnlyOnceTheCachesAreEmpty(t *testing.T) {
 			if _, err := c.nodes[0].Submit(t.Context(), alice, c.request()); !errors.Is(err, want) {
 				t.Errorf("got %v, want %s", err, want)
 			}
+		}
+	})
+}
+
+// A join lists its members' pieces in other places than their files' checksums know, and lists its holes too.
+func TestAJoinsCacheIsFilledWithItsMembersOwnPieces(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		c, _, sent := packedCluster(t, 1<<20)
+		ctx, s, size := t.Context(), c.nodes[0], 2*int64(len(c.input.Data))
+		c.input.Meta.FreqMHz -= 2 * c.input.Meta.BWMHz
+		c.record("lower")
+		_, err := s.Store.Redistribute(ctx, alice, api.RedistributeRequest{Signal: "lower", Distribution: api.Distribution{OnSegments: []int{1}, Mirrors: api.Paired}})
+		c.must(err)
+		_, err = s.Store.Join(ctx, alice, api.JoinRequest{Name: "both", Members: []string{"lower", "packed"}})
+		c.must(err)
+		both, err := s.Store.Peek(ctx, "both")
+		c.must(err)
+		problem, err := worker.ListAll(ctx, both)
+		c.must(err)
+		ring := []int{0, 1, 2, 3, 4, 5, 6}
+		sent.Store(0)
+		s.fillCache(problem, ring, false)
+		if u, err := s.usesOf(ctx, both.Ref()); err != nil || u.Ring == nil || sent.Load() < size/2 {
+			t.Errorf("the holders sent %d bytes of %d, and the ring is %v: %v", sent.Load(), size, u.Ring, err)
+		}
+		sent.Store(0)
+		all := both.Range(0, both.Samples)
+		rows := make([]byte, both.BoxBytes(all))
+		c.must(both.Read(replica.Through(ctx, problem.HomesOn(ring)), all, rows))
+		if !bytes.Equal(rows, slices.Concat(c.input.Data, make([]byte, size/2), c.input.Data)) || sent.Load() > size/2 {
+			t.Errorf("the join is misread, or its holders sent %d more bytes", sent.Load())
 		}
 	})
 }

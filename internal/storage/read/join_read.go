@@ -205,6 +205,22 @@ func (snap *Snapshot) joinedPieces(ctx context.Context, from, to int64) pieces {
 	}
 }
 
+// StoredPieces is Pieces, except that a join yields each member's own in turn. Only those can be fetched, or match their checksums.
+func (snap *Snapshot) StoredPieces(ctx context.Context, from, to int64) pieces {
+	if !snap.IsJoin() {
+		return snap.Pieces(ctx, from, to)
+	}
+	return func(yield func(replica.Piece, error) bool) {
+		for _, m := range snap.members {
+			for p, err := range m.stored.StoredPieces(ctx, from-m.First, to-m.First) {
+				if !yield(p, err) || err != nil {
+					return
+				}
+			}
+		}
+	}
+}
+
 func (m member) pieces(ctx context.Context, from, to int64) pieces {
 	return func(yield func(replica.Piece, error) bool) {
 		for p, err := range m.stored.Pieces(ctx, from-m.First, to-m.First) {
