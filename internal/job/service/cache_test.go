@@ -77,6 +77,7 @@ func packedCluster(t *testing.T, samples int64) (c *testCluster, raw api.Signal,
 	packed := api.Distribution{OnSegments: []int{1}, Mirrors: api.Paired}
 	_, err := c.nodes[0].Store.Redistribute(t.Context(), alice, api.RedistributeRequest{Signal: "packed", Distribution: packed})
 	c.must(err)
+	time.Sleep(4 * c.nodes[0].Store.Pace) // the upkeep that follows a move may read all the rows
 	input, err := c.nodes[0].Store.Peek(t.Context(), "packed")
 	c.must(err)
 	problem, err := worker.ListAll(t.Context(), input)
@@ -136,7 +137,7 @@ func TestAPackedRecordingIsCachedBeforeItsFirstJob(t *testing.T) {
 		c, packed, sent := packedCluster(t, 1<<23)
 		priority.WithDue(t.Context(), time.Now()) // as a job's task does
 		c.nodes[0].CacheAhead(packed)
-		if time.Sleep(c.nodes[0].Store.Pace / 2); sent.Load() > 0 {
+		if time.Sleep(c.nodes[0].Store.Pace / 2); sent.Load() > 1<<16 { // a page of the manifest is far less, and a piece far more
 			t.Errorf("%d bytes were cached beside a job", sent.Load())
 		}
 		c.await("the cache is recorded", func() bool {
@@ -233,6 +234,7 @@ func TestAJoinsCacheIsFilledWithItsMembersOwnPieces(t *testing.T) {
 		c.must(err)
 		_, err = s.Store.Join(ctx, alice, api.JoinRequest{Name: "both", Members: []string{"lower", "packed"}})
 		c.must(err)
+		time.Sleep(4 * s.Store.Pace) // as in packedCluster
 		both, err := s.Store.Peek(ctx, "both")
 		c.must(err)
 		problem, err := worker.ListAll(ctx, both)
