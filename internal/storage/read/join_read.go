@@ -206,7 +206,7 @@ func (snap *Snapshot) joinedPieces(ctx context.Context, from, to int64) pieces {
 }
 
 // StoredPieces is Pieces, except that a join yields each member's own in turn. Only those can be fetched, or match their checksums.
-func (snap *Snapshot) StoredPieces(ctx context.Context, from, to int64) pieces {
+func (snap *Snapshot) StoredPieces(ctx context.Context, from, to int64) iter.Seq2[replica.Piece, error] {
 	if !snap.IsJoin() {
 		return snap.Pieces(ctx, from, to)
 	}
