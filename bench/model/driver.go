@@ -47,7 +47,7 @@ func newDriver(j *job) *driver {
 	counted := &j.result.Counted
 	config := dispatch.Config{
 		Self: d.node, Plan: j.choice, Cluster: j.world, History: new(dispatch.History), Seed: j.Seed,
-		Submitted: dateOf(j.submitted), Started: dateOf(j.now), Due: j.admitted.Due, Length: j.admitted.Length,
+		Due: j.admitted.Due, Size: j.admitted.Size,
 		Apart: func(a, b int) bool { return a != b && (j.Racks == 0 || j.racks[a] != j.racks[b]) },
 		Graph: schedule.Graph{
 			Stages: j.stages, Racks: j.racks, Rows: j.rows,
@@ -148,11 +148,13 @@ func (d *driver) do(command dispatch.Command) (answer dispatch.Event) {
 		d.copyPieces(c.Pieces)
 	case dispatch.BackUp:
 		d.backUp(c)
-	case dispatch.Replace:
-		return dispatch.Replaced{Nodes: admit.Replace(&d.admitted, d.queue(), admit.ClusterOf(d.reports()), c.Vacancy)}
 	case dispatch.Report:
-		d.admitted.Report(c.Left)
-		d.startJobs()
+		d.admitted.Report(c.Progress)
+		if d.now-d.lent >= admit.LendEvery.Seconds() || !d.admitted.HasLoan() {
+			d.lend()
+		}
+		advice := dispatch.Advised{Loan: d.admitted.TakeLoan(), SlowDisks: d.choice.SlowDisks}
+		d.after(roundTrip, func() { d.post(advice) })
 	}
 	return nil
 }
@@ -191,6 +193,6 @@ func (d *driver) retire(c dispatch.Retire) {
 func (d *driver) commit() {
 	d.result.Seconds, d.result.Timeline = d.now-d.submitted+overhead, d.timeline
 	d.result.Tail = bench.Tail(client.Job{Nodes: len(d.choice.Nodes), Seconds: d.result.Seconds}, d.timeline)
-	d.admitted.Report(map[int]float64{})
+	d.admitted.Report(admit.Progress{Nodes: d.core.Nodes(), Work: map[int]float64{}})
 	d.after(overhead, func() { d.end(d.job) })
 }

@@ -80,7 +80,7 @@ func (j *job) price() (err error) {
 	}
 	j.openCache()
 	plans.Trim()
-	j.admitted = admit.Job{ID: fmt.Sprint(in.name, "/", in.uses), User: j.user, Length: plans.Length(), Alternatives: plans}
+	j.admitted = admit.Job{ID: fmt.Sprint(in.name, "/", in.uses), User: j.user, Length: plans.Length(), Size: admit.SizeOf(plans), Alternatives: plans}
 	return nil
 }
 
@@ -101,7 +101,7 @@ func (j *job) start() (err error) {
 		return err
 	}
 	stop()
-	j.choice.Crowding = grant.Crowding
+	j.choice.Crowding, j.choice.Wait = grant.Crowding, grant.Wait
 	if err := j.build(); err != nil {
 		return err
 	}

@@ -35,6 +35,7 @@ type world struct {
 	lag         admit.Lag
 	busy        [][]float64 // by reading and node: see watchProcessors
 	hogsAt      float64     // when the late hogs start; set by the first job
+	lent        float64
 	submissions int
 	results     []Result
 	err         error
@@ -214,10 +215,27 @@ func (w *world) queue() (jobs []*admit.Job) {
 	return jobs
 }
 
+// cluster returns that as the admitter sees it, and the time by its clock.
+func (w *world) cluster() (admit.Cluster, time.Time) {
+	cluster, now := admit.ClusterOf(w.reports()), dateOf(w.now)
+	now = now.Add(-w.lag.Advance(now, w.queue()))
+	cluster.Usual, cluster.Surge = w.lag.Crowd()
+	for _, node := range w.Spared() {
+		cluster.Unfit[node] = true
+	}
+	return cluster, now
+}
+
+// lend gives free nodes to the jobs that wait, and then to those that run.
+func (w *world) lend() {
+	w.startJobs()
+	cluster, now := w.cluster()
+	admit.Lend(w.queue(), cluster, now)
+	w.lent = w.now
+}
+
 func (w *world) startJobs() {
-	cluster := admit.ClusterOf(w.reports())
-	w.lag.Advance(dateOf(w.now), w.queue())
-	cluster.Surge = w.lag.Surge()
+	cluster, _ := w.cluster()
 	started := admit.Start(w.queue(), cluster)
 	for _, j := range w.jobs {
 		if slices.Contains(started, &j.admitted) && w.err == nil {

@@ -1,7 +1,8 @@
-// Package admit decides when each job is due, when it starts, and on which nodes.
+// Package admit is the pool of all jobs and nodes. It decides when each job is due, when it starts, on which
+// nodes, and which free nodes it is lent as it runs (journal/one-pool.md).
 //
-// A job owns no nodes. Its tasks pass those that are due later, wherever they meet, so
-// only the work that is due earlier stands in its way.
+// A job is given nodes that have no earlier work, and gives each back by reporting that it has none for it.
+// So most nodes work for one job at a time. Where tasks do meet, the one that is due first goes first.
 //
 // The package reads no clock. Every decision is a function of the list of unfinished jobs,
 // or of a Lag that starts from that list, so a node that takes over admission has nothing to rebuild.
@@ -17,11 +18,15 @@ import (
 )
 
 const (
-	// DeadlineFactor is how many times its length on an idle cluster a job is given until it is due.
+	// DeadlineFactor is how many times its size a job is given until it is due.
 	DeadlineFactor = 8
-	// horizon is the seconds of earlier work below which a node is ready for another job. It
-	// must outlast the time between reports. Jobs that started sooner would only hold memory.
-	horizon = 1
+	// A user's first brief seconds of size count only for briefShare. So the jobs of a crowd go nearly in turn, and none is passed again and again.
+	brief, briefShare = 0.67, 0.05
+	// narrowLength is the part of a job's length that its size may leave out. A longer job holds its nodes, however few.
+	narrowLength = 3
+	// horizon is the seconds of earlier work below which nodes are ready for a job, unless a quarter of its length is more.
+	// It outlasts the job's start and the time between reports. A job that started sooner would be tied to nodes that may not be the first to come free.
+	horizon = 0.8
 	// ownHorizon is the same for the work of a job's own user, on the nodes that it would get, unless half of its
 	// own time is more. More of one user's jobs at once end no sooner, and slow everyone's calls (journal/floods.md).
 	ownHorizon = 0.25
@@ -33,6 +38,7 @@ const (
 type Job struct {
 	ID, User string
 	Length   float64 // its seconds on an idle cluster
+	Size     float64 // see SizeOf; its Length if 0
 	Due      time.Time
 	// Alternatives has the ways to run it. It is needed until the job starts.
 	Alternatives *plan.Alternatives
@@ -40,6 +46,10 @@ type Job struct {
 	Grant *Grant
 	// Work has the seconds that it still needs of each node.
 	Work map[int]float64
+	// loan is what Lend has for its driver, and barred and widest are from its last Progress.
+	loan   Loan
+	barred []int
+	widest int
 	// Written is the bytes of its grant's Disk that it has taken for good, and that are therefore no longer free.
 	Written int64
 	// lent is the disk of the small jobs that have started in its reservation. A new admitter counts afresh.
@@ -54,6 +64,8 @@ type Grant struct {
 	Crowding float64 `json:"crowding,omitempty"`
 	// Wait is the seconds of work that is due earlier on the nodes.
 	Wait float64 `json:"wait,omitempty"`
+	// Scales says what more nodes would do for the job. Without any it is lent none.
+	Scales []plan.Scale `json:"scales,omitempty"`
 	// Memory is reserved on each of the nodes, and Disk on all of them together.
 	Memory int64 `json:"memory"`
 	Disk   int64 `json:"disk"`
@@ -69,14 +81,23 @@ type Cluster struct {
 	Spilled int64
 	// rooms has each node's part of those two, the largest first.
 	rooms []int64
-	Surge float64 // see Lag
+	// Usual is how many users have lately had jobs, and Surge how many more have now. See Lag.
+	Usual, Surge float64
+	// Unfit has the nodes that are not lent to running jobs: the slow ones, and any that the caller adds.
+	Unfit map[int]bool
 }
 
 // ClusterOf reads the nodes' reports.
 func ClusterOf(reports []load.Report) Cluster {
-	c := Cluster{Memory: make(map[int]int64, len(reports)), Disk: load.FreeRoom(reports)}
+	c := Cluster{Memory: make(map[int]int64, len(reports)), Disk: load.FreeRoom(reports), Unfit: map[int]bool{}}
+	for _, node := range load.Hogged(reports) {
+		c.Unfit[node] = true
+	}
 	for i := range reports {
 		r := &reports[i]
+		if r.Unsound {
+			c.Unfit[r.Node] = true
+		}
 		c.Memory[r.Node], c.Spilled, c.rooms = r.MemoryBudget, c.Spilled+r.Spilled, append(c.rooms, r.DiskFree+r.Spilled)
 	}
 	slices.Sort(c.rooms)
@@ -84,22 +105,31 @@ func ClusterOf(reports []load.Report) Cluster {
 	return c
 }
 
+// SizeOf returns the seconds for which a job would keep the others from the cluster. That is far less than its length if it needs few nodes.
+func SizeOf(t *plan.Alternatives) float64 { return size(t.Length(), cmp.Or(t.Share, t.Length())) }
+
+func size(length, share float64) float64 {
+	return min(length, max(share, length-narrowLength))
+}
+
+func (j *Job) size() float64 { return cmp.Or(j.Size, j.Length) }
+
 // Deadline returns when a new job is due: DeadlineFactor times as long after its submission as it
-// would take if it shared an idle cluster equally with its user's other jobs.
+// would take if it shared the whole cluster equally with its user's other jobs, or sooner if that is brief.
 //
 // So small jobs go first, and a user's many jobs delay mostly each other. None starves,
 // since no job that is submitted after its deadline can pass it. Both times are by the clock of a Lag.
 func Deadline(job *Job, submitted time.Time, jobs []*Job) time.Time {
-	seconds := job.Length
+	seconds := job.size()
 	for _, other := range jobs {
-		if other != job && other.User == job.User {
-			seconds += min(job.Length, other.Length)
+		if other.ID != job.ID && other.User == job.User {
+			seconds += min(job.size(), other.size())
 		}
 	}
-	return submitted.Add(duration(DeadlineFactor * seconds))
+	return submitted.Add(duration(DeadlineFactor * (seconds - (1-briefShare)*min(seconds, brief))))
 }
 
-// Start gives grants to queued jobs in the order of their deadlines, until the nodes have no time for one.
+// Start gives grants to queued jobs in the order of their deadlines, until too few nodes are ready for one.
 // A job that waits for room, or for its own user's jobs, holds up that user's later ones. Other users' may pass it,
 // but take none of the nodes or disk for which it waits, or it might never find them free.
 // While it waits for a large job's disk, though, small ones pass it anywhere.
@@ -108,7 +138,7 @@ func Deadline(job *Job, submitted time.Time, jobs []*Job) time.Time {
 // gets its turn, and fails, rather than waiting for ever.
 func Start(jobs []*Job, c Cluster) (started []*Job) {
 	queue := slices.DeleteFunc(slices.Clone(jobs), func(j *Job) bool { return j.Grant != nil })
-	slices.SortFunc(queue, func(a, b *Job) int { return cmp.Or(a.Due.Compare(b.Due), cmp.Compare(a.ID, b.ID)) })
+	slices.SortFunc(queue, byDue)
 	// awaitedSoon lacks the nodes of jobs that wait for a large one's disk.
 	heldUp, awaited, awaitedSoon := map[string]bool{}, map[int]bool{}, map[int]bool{}
 	var awaitedDisk int64
@@ -117,9 +147,6 @@ func Start(jobs []*Job, c Cluster) (started []*Job) {
 			continue
 		}
 		v := newView(job, jobs, c)
-		if v.running > 0 && !v.hasTime() {
-			break
-		}
 		grant, _ := v.cheapest()
 		small, barred := grant.Disk < v.sliver(), awaited
 		if small {
@@ -141,6 +168,9 @@ func Start(jobs []*Job, c Cluster) (started []*Job) {
 		if waitsForOwn(job, grant, jobs, c) {
 			heldUp[job.User] = true
 			continue
+		}
+		if v.running > 0 && v.soonest(len(grant.Nodes)) > max(horizon, job.Length/4) {
+			break
 		}
 		if lacksDisk {
 			v.largest.lent += grant.Disk
@@ -179,19 +209,4 @@ func (j *Job) Take(g *Grant) {
 	for _, node := range g.Nodes {
 		j.Work[node] = (alt.Work - alt.Serving) / float64(len(g.Nodes))
 	}
-}
-
-// Report enters the seconds that a job's tasks still need of each node. Its input's other
-// holders only send rows, and are taken to be as far on as those nodes.
-func (j *Job) Report(work map[int]float64) {
-	var before, after float64
-	for _, node := range j.Grant.Nodes {
-		before, after = before+j.Work[node], after+work[node]
-	}
-	for node, seconds := range j.Work {
-		if _, own := slices.BinarySearch(j.Grant.Nodes, node); !own && before > 0 && after > 0 {
-			work[node] = max(work[node], seconds*min(1, after/before))
-		}
-	}
-	j.Work = work
 }

@@ -1,33 +1,26 @@
 package admit
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
 )
 
-// Each of sixty users has a tiny job, and as many have lately had some.
+// Each of sixty users has a tiny job, and as many have lately had some. The large job starts narrow, and must be lent nodes.
 func TestAJobIsNotMadeSlowerThanIfItWaitedForAllTheOthers(t *testing.T) {
-	w := newWorld(t, 75)
-	c := ClusterOf(w.reports)
-	var jobs []*Job
-	submit := func(user string, log2 int) *Job {
-		job := &Job{ID: user, User: user, Length: w.alternatives(log2).Length(), Alternatives: w.alternatives(log2)}
-		job.Due, jobs = Deadline(job, epoch, jobs), append(jobs, job)
-		if Start(jobs, c); job.Grant == nil {
-			t.Fatalf("the job of %s does not start", user)
-		}
-		return job
-	}
-	ends := func(job *Job) float64 { return job.Grant.Wait + job.Alternatives.Plans[job.Grant.Plan].Seconds }
-	var othersEnd float64
+	var all []*arrival
 	for user := range 60 {
-		othersEnd = max(othersEnd, ends(submit(fmt.Sprint(user), 24)))
+		all = append(all, &arrival{user: fmt.Sprint(user), log2: 24})
 	}
-	if large := submit("large", 30); ends(large) > othersEnd+large.Length {
-		t.Errorf("it takes %.1f s on %d nodes, but the others end in %.1f s, and it would then take %.1f s", ends(large), len(large.Grant.Nodes), othersEnd, large.Length)
+	large := &arrival{user: "large", log2: 30}
+	newWorld(t, 75).run(append(all, large))
+	othersEnd := slices.MaxFunc(all, func(a, b *arrival) int { return cmp.Compare(a.took, b.took) }).took
+	if large.took > othersEnd+large.job.Length {
+		t.Errorf("it takes %.1f s on %d nodes, but the others end in %.1f s, and it would then take %.1f s", large.took, len(large.job.Grant.Nodes), othersEnd, large.job.Length)
 	}
 }
 

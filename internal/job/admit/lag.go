@@ -25,8 +25,8 @@ type Lag struct {
 	users, usual float64
 }
 
-// Surge returns how many more users have jobs than have lately had.
-func (l *Lag) Surge() float64 { return max(0, l.users-l.usual) }
+// Crowd returns how many users have lately had jobs, and how many more have them now.
+func (l *Lag) Crowd() (usual, surge float64) { return l.usual, max(0, l.users-l.usual) }
 
 // Advance runs the clock on to now, and returns how far behind it is. Call it whenever the jobs change.
 func (l *Lag) Advance(now time.Time, jobs []*Job) time.Duration {
@@ -35,7 +35,7 @@ func (l *Lag) Advance(now time.Time, jobs []*Job) time.Duration {
 	for _, job := range jobs {
 		jobsOf[job.User]++
 		seen[job.ID] = true
-		if half := job.Due.Add(-duration(DeadlineFactor / 2 * job.Length)); half.Before(easy) && !job.Due.IsZero() {
+		if half := job.Due.Add(-duration(DeadlineFactor / 2 * job.size())); half.Before(easy) && !job.Due.IsZero() {
 			easy = half
 		}
 	}
@@ -43,7 +43,7 @@ func (l *Lag) Advance(now time.Time, jobs []*Job) time.Duration {
 		l.shown = l.shown.Add(max(0, now.Sub(l.at)) / time.Duration(max(1, len(jobsOf))))
 		for _, job := range jobs {
 			if !l.seen[job.ID] && jobsOf[job.User] == 1 {
-				l.shown = l.shown.Add(duration(job.Length))
+				l.shown = l.shown.Add(duration(job.size()))
 			}
 		}
 	}

@@ -3,7 +3,6 @@ package admit
 import (
 	"cmp"
 	"maps"
-	"math"
 	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
@@ -13,7 +12,9 @@ import (
 const (
 	// thrift weighs the delay that a job causes to each other user against its own time.
 	// It is more than 1 because that delay is passed on to jobs that have yet to come.
-	thrift = 2
+	thrift = 3
+	// mostExpected is how many users may count who have no job yet.
+	mostExpected = 2
 	// mostMemory is the largest part of a node's memory that one job reserves. A job that
 	// needs more uses what is free, and spills the rest.
 	mostMemory = 0.45
@@ -28,6 +29,7 @@ type node struct {
 	speed     float64 // at this job
 	wait, all float64 // seconds of the work that is due before this job, and of all work
 	sending   float64 // the part of wait that is rows for jobs on other nodes
+	held      float64 // the seconds until the jobs that have reserved its memory end
 	budget    int64
 	free      int64 // memory that is not reserved
 }
@@ -42,9 +44,7 @@ type view struct {
 	sending         float64 // the holders' mean
 	users           float64 // that its work would delay
 	running         int     // the other jobs that have started
-	// backlog is the seconds until the other jobs would all have ended. It has no end while any is queued, since the cluster is then not keeping up.
-	backlog float64
-	cluster Cluster
+	cluster         Cluster
 	// The running jobs have yet to write so many bytes, and may spill so many in all.
 	unwritten, spill int64
 	// slack is kept for their results too, since disks fill unevenly, and reports of their room are late.
@@ -72,8 +72,6 @@ func newView(job *Job, jobs []*Job, c Cluster) *view {
 		}
 		if other.Grant != nil {
 			v.enter(other, !other.Due.After(job.Due))
-		} else {
-			v.backlog = math.Inf(1)
 		}
 		// A job that is due long after this one loses little by its work, and may be one of a flood.
 		soon := other.Due.Sub(job.Due).Seconds() <= DeadlineFactor*job.Length
@@ -85,10 +83,7 @@ func newView(job *Job, jobs []*Job, c Cluster) *view {
 	for _, user := range slices.Sorted(maps.Keys(users)) {
 		v.users += users[user]
 	}
-	v.users = max(v.users, float64(len(users))-c.Surge)
-	for _, n := range v.nodes {
-		v.backlog = max(v.backlog, n.all)
-	}
+	v.users = max(v.users, c.rivals(len(users)))
 	for _, n := range v.holders {
 		v.sending += n.sending / float64(len(v.holders))
 	}
@@ -97,6 +92,11 @@ func newView(job *Job, jobs []*Job, c Cluster) *view {
 	slices.SortFunc(v.holders, soonest)
 	slices.SortFunc(v.others, soonest)
 	return v
+}
+
+// rivals returns how many users a job's work delays at least, if so many others have jobs. Even in a lull, a few of the usual crowd are on their way.
+func (c Cluster) rivals(users int) float64 {
+	return max(float64(users)-c.Surge, min(c.Usual-1, float64(users+mostExpected)), 0)
 }
 
 // overlap returns the part of a job's work that another must be there for. One that is due earlier is half done, on average.
@@ -130,9 +130,13 @@ func (v *view) enter(job *Job, earlier bool) {
 			}
 		}
 	}
+	seconds := 0.0
+	for _, id := range job.Grant.Nodes {
+		seconds = max(seconds, job.Work[id]+job.loan.Waits[id])
+	}
 	for _, id := range job.Grant.Nodes {
 		if n := v.nodes[id]; n != nil {
-			n.free -= n.reservation(job.Grant.Memory)
+			n.free, n.held = n.free-n.reservation(job.Grant.Memory), max(n.held, seconds)
 		}
 	}
 }
@@ -171,7 +175,7 @@ func (v *view) price(b *plan.Alternative, team []*node) plan.Price {
 	for _, n := range team {
 		speed, wait, longest = speed+n.speed, wait+n.speed*n.wait, max(longest, n.wait)
 		if !n.fits(b.Memory) { // until its jobs have ended, whenever they are due
-			room = max(room, n.all)
+			room = max(room, n.all, n.held, nearlyFree)
 		}
 	}
 	if speed == 0 {
@@ -200,7 +204,15 @@ type posting struct {
 // post returns the cheapest nodes for a plan.
 func (v *view) post(b *plan.Alternative) posting {
 	team := v.team(b)
-	return posting{v.price(b, team), team}
+	best := posting{v.price(b, team), team}
+	// It may start without a few that have no room, and be lent more later.
+	ready := slices.DeleteFunc(slices.Clone(team), func(n *node) bool { return !n.fits(b.Memory) })
+	if len(ready) < len(team) && 3*len(ready) >= 2*len(team) && !v.alternatives.Fixed {
+		if price := v.price(b, ready); price.Total < best.Total {
+			best = posting{price, ready}
+		}
+	}
+	return best
 }
 
 // usable returns those of some nodes that are up and not spared.
@@ -213,6 +225,13 @@ func (v *view) usable(ids []int) (nodes []*node) {
 	return nodes
 }
 
+func idsOf(nodes []*node) (ids []int) {
+	for _, n := range nodes {
+		ids = append(ids, n.id)
+	}
+	return ids
+}
+
 // cheapest prices every plan, and returns the grant for the best.
 func (v *view) cheapest() (*Grant, []plan.Price) {
 	g, prices := new(Grant), make([]plan.Price, len(v.alternatives.Plans))
@@ -222,11 +241,10 @@ func (v *view) cheapest() (*Grant, []plan.Price) {
 	mostLacking := v.cluster.lacks(v.cluster.nearestToFitting(v.alternatives))
 	postings := make([]posting, len(prices))
 	for k := range prices {
-		if postings[k] = v.post(&v.alternatives.Plans[k]); v.cluster.lacks(v.alternatives.Plans[k]) > mostLacking {
+		if postings[k] = v.post(&v.alternatives.Plans[k]); v.cluster.lacks(v.alternatives.Plans[k]) > mostLacking || v.isCramped(k, postings[k].team) {
 			postings[k].Total = api.Unplaceable
 		}
 	}
-	v.chargeOverruns(postings)
 	var best posting
 	for k, p := range postings {
 		if prices[k] = p.Price; k == 0 || p.Total < best.Total {
@@ -234,37 +252,20 @@ func (v *view) cheapest() (*Grant, []plan.Price) {
 		}
 	}
 	alt := &v.alternatives.Plans[g.Plan]
-	for _, n := range best.team {
-		g.Nodes = append(g.Nodes, n.id)
-	}
-	slices.Sort(g.Nodes)
+	g.Nodes, g.Scales = slices.Sorted(slices.Values(idsOf(best.team))), v.alternatives.Scales(g.Plan)
 	g.Crowding, g.Wait = v.delay(float64(len(g.Nodes))), best.Wait
 	g.Memory, g.Disk, g.Spill = alt.Memory, alt.Disk, alt.Spill
 	return g, prices
 }
 
-// chargeOverruns takes away the credit for thrift from each plan that would end a horizon later than the quickest would after all the other jobs.
-// A job never widens, so such a plan would run on beside idle nodes. It is priced at no less work than the quickest.
-func (v *view) chargeOverruns(postings []posting) {
-	delay := func(k int) float64 { return v.delay(v.alternatives.Plans[k].Work) }
-	seconds := func(k int) float64 { return postings[k].Total - postings[k].Wait - delay(k) }
-	quickest := 0
-	for k := range postings {
-		if seconds(k) < seconds(quickest) {
-			quickest = k
-		}
+// soonest returns the mean wait on so many of the nodes that the job may use, taking those with least.
+func (v *view) soonest(width int) (seconds float64) {
+	nodes := slices.Concat(v.holders, v.others)
+	slices.SortFunc(nodes, func(a, b *node) int { return cmp.Compare(a.wait, b.wait) })
+	for _, n := range nodes[:width] {
+		seconds += n.wait / float64(width)
 	}
-	for k := range postings {
-		if p := &postings[k]; p.Total < api.Unplaceable && p.Wait+seconds(k) > v.backlog+horizon+seconds(quickest) {
-			p.Total += max(0, delay(quickest)-delay(k))
-		}
-	}
-}
-
-// hasTime reports whether some node could soon begin on the job.
-func (v *view) hasTime() bool {
-	soon := func(n *node) bool { return n.wait < horizon }
-	return slices.ContainsFunc(v.holders, soon) || slices.ContainsFunc(v.others, soon)
+	return seconds
 }
 
 // sliver returns the disk that small jobs may still take while a large one runs, or else 0. That may run for hours, and
@@ -285,4 +286,16 @@ func (v *view) freeDisk() int64 {
 // hasMemory reports whether a grant's is free on all its nodes.
 func (v *view) hasMemory(g *Grant) bool {
 	return !slices.ContainsFunc(g.Nodes, func(id int) bool { return !v.nodes[id].fits(g.Memory) })
+}
+
+// isCramped reports whether a plan needs more memory than a job may reserve, while a quicker one does not.
+func (v *view) isCramped(k int, team []*node) bool {
+	if len(team) == 0 {
+		return false
+	}
+	b := &v.alternatives.Plans[k]
+	most := team[0].reservation(b.Memory)
+	return b.Memory > most && slices.ContainsFunc(v.alternatives.Plans, func(a plan.Alternative) bool {
+		return a.Memory <= most && a.Seconds < b.Seconds && v.cluster.lacks(a) == 0
+	})
 }

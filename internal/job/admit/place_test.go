@@ -2,7 +2,6 @@ package admit
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -55,18 +54,6 @@ func TestAJobGoesWhereItsMemoryIsFree(t *testing.T) {
 	}
 }
 
-func TestLostNodesAreReplacedByTheLeastBusy(t *testing.T) {
-	c := idle(6, 0)
-	busy := &Job{Grant: &Grant{Nodes: []int{2, 4}}, Work: map[int]float64{2: 5, 4: 5}}
-	a := &Job{Grant: &Grant{Nodes: []int{0, 1}}, Work: map[int]float64{0: 1, 1: 1}}
-	b := &Job{Grant: &Grant{Nodes: []int{0, 1}}, Work: map[int]float64{0: 1, 1: 1}}
-	jobs, vacancy := []*Job{busy, a, b}, Vacancy{Kept: []int{0}, Lost: 1, Candidates: []int{2, 3, 4, 5}}
-	first, second := Replace(a, jobs, c, vacancy), Replace(b, jobs, c, vacancy)
-	if !slices.Equal(first, []int{0, 3}) || !slices.Equal(second, []int{0, 5}) || !slices.Equal(a.Grant.Nodes, first) {
-		t.Errorf("the jobs now have %v and %v", first, second)
-	}
-}
-
 func TestAPlanIsNarrowedOnlyForJobsThatAreDueSoon(t *testing.T) {
 	alternatives := &plan.Alternatives{Plans: []plan.Alternative{
 		{Others: 4, Speed: 4, Seconds: 1, Work: 4},
@@ -96,7 +83,7 @@ func TestALongJobIsNotNarrowedForABurstOfShortOnes(t *testing.T) {
 		lag.Advance(epoch, short)
 		lag.Advance(epoch.Add(lasted), short)
 		c := idle(16, 1)
-		c.Surge = lag.Surge()
+		c.Usual, c.Surge = lag.Crowd()
 		if g, _ := Place(job, short, c); len(g.Nodes) != want {
 			t.Errorf("in a crowd that has lasted %v, it takes %d nodes, not %d", lasted, len(g.Nodes), want)
 		}

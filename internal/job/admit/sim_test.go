@@ -21,7 +21,7 @@ import (
 
 const (
 	step        = 0.02 // seconds
-	reportSteps = 20
+	reportSteps = 5
 )
 
 var epoch = time.Unix(1e9, 0)
@@ -129,15 +129,17 @@ func (w *world) run(all []*arrival) (now float64) {
 		behind := lag.Advance(epoch.Add(duration(now)), jobs)
 		for ; len(coming) > 0 && coming[0].at <= now; coming, changed = coming[1:], true {
 			a, alternatives := coming[0], w.alternatives(coming[0].log2)
-			a.job, a.left = &Job{ID: fmt.Sprint(len(coming)), User: a.user, Length: alternatives.Length(), Alternatives: alternatives}, nil
+			a.job, a.left = &Job{ID: fmt.Sprint(len(coming)), User: a.user, Length: alternatives.Length(), Size: SizeOf(alternatives), Alternatives: alternatives}, nil
 			a.job.Due = Deadline(a.job, epoch.Add(time.Duration(a.at*1e9)-behind), jobs)
 			active, jobs = append(active, a), append(jobs, a.job)
-			slices.SortStableFunc(active, func(a, b *arrival) int { return a.job.Due.Compare(b.job.Due) })
 		}
 		if changed || steps%reportSteps == 0 {
+			cluster.Usual, cluster.Surge = lag.Crowd()
 			Start(jobs, cluster)
+			Lend(jobs, cluster, epoch.Add(duration(now)-behind))
 			w.checkMemory(jobs, cluster)
 		}
+		slices.SortStableFunc(active, func(a, b *arrival) int { return a.job.Due.Compare(b.job.Due) })
 		changed = false
 		used := make([]float64, len(w.reports))
 		active = slices.DeleteFunc(active, func(a *arrival) bool {
@@ -172,7 +174,8 @@ func (a *arrival) advance(used []float64, report bool) bool {
 		work[node], most = a.left[node], max(most, a.left[node])
 	}
 	if report {
-		a.job.Report(work)
+		a.job.Report(Progress{Nodes: nodes, Work: work, Widest: len(used)})
+		a.job.TakeLoan()
 	}
 	if most < step/10 {
 		a.tail -= step

@@ -36,8 +36,6 @@ type (
 		Node  int
 		Order worker.Backup
 	}
-	// Replace asks the admitter for nodes in place of some that are lost. Answer with Replaced.
-	Replace struct{ Vacancy admit.Vacancy }
 )
 
 // These commands need no answer.
@@ -49,8 +47,8 @@ type (
 		Attempt *schedule.Attempt
 		Outcome *worker.Outcome
 	}
-	// Report has, for the admitter, the seconds that the run still needs of each node. The caller may keep the map.
-	Report struct{ Left map[int]float64 }
+	// Report is for the admitter, whose answer should come as Advised. The caller may keep what it points to.
+	Report struct{ admit.Progress }
 	// Warn has a line for the log, with its keys and values.
 	Warn struct {
 		Message string
@@ -58,16 +56,15 @@ type (
 	}
 )
 
-func (Join) command()    {}
-func (Adopt) command()   {}
-func (*Call) command()   {}
-func (Solve) command()   {}
-func (Copy) command()    {}
-func (BackUp) command()  {}
-func (Replace) command() {}
-func (HangUp) command()  {}
-func (Retire) command()  {}
-func (Report) command()  {}
-func (Warn) command()    {}
+func (Join) command()   {}
+func (Adopt) command()  {}
+func (*Call) command()  {}
+func (Solve) command()  {}
+func (Copy) command()   {}
+func (BackUp) command() {}
+func (HangUp) command() {}
+func (Retire) command() {}
+func (Report) command() {}
+func (Warn) command()   {}
 
 func (r *Run) warn(message string, details ...any) { r.emit(Warn{message, details}) }

@@ -24,6 +24,7 @@ package dispatch
 import (
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
@@ -35,15 +36,13 @@ import (
 const (
 	// TickEvery is how often the copies and the holders are looked at. The Turn that follows finds spare attempts when nothing else happens.
 	TickEvery = 10 * time.Millisecond
-	// ReportEvery is how often the admitter is told what is left of the job.
-	ReportEvery = 400 * time.Millisecond
 	// MaxFailures is how many nodes may fail at one task, or how often its rows may be lost, before the run fails.
 	MaxFailures = 3
 	// VersionsPerRun is more than one schedule uses.
 	VersionsPerRun = 1 << 24
 )
 
-// State is how far a run has come. It goes through these in order, but returns from Replacing to Running, and can fail from any.
+// State is how far a run has come. It goes through these in order, but can fail from any.
 type State int
 
 const (
@@ -55,8 +54,6 @@ const (
 	Adopting
 	// Running orders tasks, and second copies of their rows.
 	Running
-	// Replacing awaits Replaced, and orders nothing meanwhile.
-	Replacing
 	// Done says that every task has finished, and every stored piece has two copies.
 	Done
 	// Failed has its cause in Err.
@@ -80,9 +77,9 @@ type Config struct {
 	Graph schedule.Graph
 	// Holders lists, in order, the nodes with a copy of any of the input.
 	Holders []int
-	// Submitted, Started and Due are the job's times of day, and Length is its seconds on an idle cluster.
-	Submitted, Started, Due time.Time
-	Length                  float64
+	// Due and Size are admit.Job's.
+	Due  time.Time
+	Size float64
 	// Apart reports whether two nodes will do for a piece's copies.
 	Apart   func(a, b int) bool
 	Cluster Cluster
@@ -121,7 +118,7 @@ type Run struct {
 	attempts map[*schedule.Attempt]*Call
 	// versions is added to the schedule's, so that no two runs use the same.
 	versions int64
-	reported time.Duration // to the admitter
+	reportAt time.Duration // next, to the admitter
 	reports  *Reports
 	copying  []lonePiece // the pieces of the Copy that is under way
 	backups  backups
@@ -136,6 +133,7 @@ type Run struct {
 func New(c Config) *Run {
 	c.Graph.Deal, c.Graph.Advice, c.Graph.Crowding = c.Plan.Placement == plan.Naive, c.Plan.Advice, c.Plan.Crowding
 	c.History.begin()
+	c.Plan.Nodes = slices.Compact(slices.Sorted(slices.Values(slices.Concat(c.Plan.Nodes, c.History.Lent))))
 	return &Run{
 		config: c, history: c.History, cluster: c.Cluster, stages: c.Graph.Stages, schedule: schedule.New(c.Graph), random: rand.New(rand.NewPCG(c.Seed, 0)),
 		workers: newWorkers(c.Plan), attempts: map[*schedule.Attempt]*Call{}, versions: c.History.Serial,
@@ -179,14 +177,7 @@ func (r *Run) turn() error {
 			return nil
 		}
 	}
-	if r.tend(); r.state == Replacing {
-		return nil
-	}
-	return r.handOut()
-}
-
-// handOut orders whatever the schedule has for the workers.
-func (r *Run) handOut() error {
+	r.tend()
 	r.backUp()
 	if snapshot := r.schedule.Snapshot(r.now); snapshot != nil {
 		r.emit(Solve{snapshot})

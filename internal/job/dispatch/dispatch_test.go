@@ -6,9 +6,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
+	"github.com/kestrel-ridge/chirpdb/internal/job/admit"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 )
 
@@ -30,7 +32,7 @@ func TestARunOnASoundClusterSucceedsInAnyOrderOfEvents(t *testing.T) {
 }
 
 // troubled runs a job while nodes stop, return and restart, and tasks and calls fail. Then all is well, and a run or two more must finish it.
-func troubled(t *testing.T, seed uint64) *rig {
+func troubled(t *testing.T, seed uint64, meddlers ...func(*rig)) *rig {
 	g := newRig(t, drawShape(seed), seed)
 	spoil := func(event Event) Event {
 		e, ok := event.(*Answered)
@@ -60,6 +62,9 @@ func troubled(t *testing.T, seed uint64) *rig {
 		case draw == 3 && g.State() != Done || g.State() == Failed:
 			g.begin(g.history, true)
 		}
+		for _, meddle := range meddlers {
+			meddle(g)
+		}
 		g.move(spoil)
 	}
 	if g.until(nil, nil); g.State() == Failed {
@@ -78,7 +83,7 @@ func TestARunKeepsItsInvariantsThroughAnyTroubles(t *testing.T) {
 			given[kind] = true
 		}
 	}
-	if len(given) != 11 {
+	if len(given) != 10 {
 		t.Errorf("only these commands were given: %v", given)
 	}
 }
@@ -121,13 +126,11 @@ func TestAResumedRunRepeatsNothingThatWorkersHold(t *testing.T) {
 func TestANodeLostBeforeAStageIsReplaced(t *testing.T) {
 	g := newRig(t, small, 1)
 	g.until(func() bool { return g.State() == Running }, nil)
+	g.step(Advised{Loan: admit.Loan{Due: time.Unix(1, 0), Standby: []int{1, 5, 4}}})
 	g.down[2] = true
-	g.until(func() bool { return g.State() == Replacing }, nil)
-	vacancy := pendingOf[Replace](g)[0].Vacancy
-	slices.Sort(vacancy.Candidates)
-	g.require(slices.Equal(vacancy.Kept, []int{0, 1, 3}) && vacancy.Lost == 1 && slices.Equal(vacancy.Candidates, []int{4, 5}), "it asks for %+v", vacancy)
 	g.finish()
-	g.require(len(g.done[4])+len(g.done[5]) > 0 && g.history.Littered, "no other node worked, or the loss was not noted")
+	g.require(slices.Equal(g.Nodes(), []int{0, 1, 3, 5}), "it ends on %v, though node 5 was the least busy", g.Nodes())
+	g.require(len(g.done[5]) > 0 && g.history.Littered, "no other node worked, or the loss was not noted")
 }
 
 func TestRowsThatAreFoundGoneAreMadeAgainByTheNextRun(t *testing.T) {

@@ -11,8 +11,8 @@ import (
 
 // startedAt returns a run of 5 s, of which 0.1 s is at the data, by a user with so many such jobs.
 func startedAt(at time.Time, jobs time.Duration) *Run {
-	choice := plan.Choice{Stages: []plan.Stage{{PlanStage: api.PlanStage{Predicted: plan.Cost{Seconds: 0.1}}}, {}}}
-	config := Config{Length: 5, Submitted: at, Started: at, Due: at.Add(jobs * 40 * time.Second)}
+	choice := plan.Choice{Seconds: 5, Stages: []plan.Stage{{PlanStage: api.PlanStage{Predicted: plan.Cost{Seconds: 0.1}}}, {}}}
+	config := Config{Size: 5, Due: at.Add(jobs * 40 * time.Second)}
 	return &Run{config: config, workers: workers{choice: choice}, stages: []flow.Stage{{AtData: true}, {}}}
 }
 

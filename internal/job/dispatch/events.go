@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"github.com/kestrel-ridge/chirpdb/internal/job/admit"
 	"github.com/kestrel-ridge/chirpdb/internal/job/schedule"
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
@@ -20,8 +21,11 @@ type (
 	Tick struct{}
 	// Complained is a worker's word that a holder of tiles keeps it waiting. It may be about an earlier run.
 	Complained worker.Complaint
-	// Advised has the nodes that the admitter says should get no second copies.
-	Advised struct{ SlowDisks []int }
+	// Advised is the admitter's answer to a Report, which may be of an earlier run. SlowDisks should get no second copies.
+	Advised struct {
+		admit.Loan
+		SlowDisks []int `json:"slow_disks,omitempty"`
+	}
 )
 
 // These events answer commands. An Err is that of the call itself.
@@ -55,8 +59,6 @@ type (
 		Holder int
 		Err    error
 	}
-	// Replaced answers Replace with all of the job's nodes, in order.
-	Replaced struct{ Nodes []int }
 )
 
 func (Turn) apply(r *Run) error        { return r.turn() }
@@ -64,7 +66,6 @@ func (Tick) apply(r *Run) error        { return r.tick() }
 func (e Joined) apply(r *Run) error    { return r.joinEnded(e) }
 func (e *Answered) apply(r *Run) error { return r.answered(e) }
 func (e Copied) apply(r *Run) error    { return r.copied(e) }
-func (e Replaced) apply(r *Run) error  { return r.replaced(e.Nodes) }
 
 func (e Complained) apply(r *Run) error {
 	r.schedule.Complain(e.Task, e.Node, e.Holder, r.now)
@@ -73,6 +74,7 @@ func (e Complained) apply(r *Run) error {
 
 func (e Advised) apply(r *Run) error {
 	r.choice.SlowDisks = e.SlowDisks
+	r.borrow(e.Loan)
 	return nil
 }
 

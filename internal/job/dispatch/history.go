@@ -16,6 +16,8 @@ type History struct {
 	Littered bool
 	// Enlisted has the nodes that were asked to work.
 	Enlisted map[int]bool
+	// Lent lists the nodes that work on the job besides its plan's. The caller clears it with each new plan.
+	Lent []int
 	// Spills has the bytes of tiles that each worker had on disk when it joined the last run.
 	Spills map[int]int64
 

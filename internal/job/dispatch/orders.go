@@ -15,6 +15,8 @@ const (
 	// A driver makes a few thousand calls a second at best. So where its nodes could end more than
 	// callsASecond tasks, several go in one call. Of a node's slots, half fill while the other half run.
 	callsASecond = 1000
+	// headStart is how much earlier than their job some tasks are due. See Run.due.
+	headStart = 3 * time.Second
 	// leastTask is the least of a node's time that a task takes, with its call.
 	leastTask = 5 * time.Millisecond
 )
@@ -72,18 +74,17 @@ func (r *Run) order(a *schedule.Attempt) worker.Order {
 	return order
 }
 
-// due places a stage's tasks among those of other jobs: by the job's deadline, with two
-// exceptions. Tasks that must run where their rows are get only their own stage's share of the
-// job's time, since they are short, and would otherwise wait for the jobs of every holder. And the
+// due places a stage's tasks among those of other jobs: by the job's deadline, with two exceptions.
+// Tasks that must run where their rows are get only their own stage's share of the job's time. If
+// that is the lesser part, they also pass the jobs that came just before, which have all their holders. And the
 // job's stretches wait for its other stages, so they let those pass.
 func (r *Run) due(stage int) time.Time {
 	due := r.config.Due
 	if r.stages[stage].AtData {
-		// The factor is greater for a job whose user has many, so a flood's first stages pass only the flood.
-		factor := max(admit.DeadlineFactor, due.Sub(r.config.Submitted).Seconds()/max(r.config.Length, leastTask.Seconds()))
-		seconds := factor * r.choice.Stages[stage].Predicted.Seconds
-		if own := r.config.Started.Add(time.Duration(seconds * float64(time.Second))); own.Before(due) {
-			due = own
+		seconds := r.choice.Stages[stage].Predicted.Seconds
+		due = due.Add(-time.Duration(admit.DeadlineFactor * max(0, r.config.Size-seconds) * float64(time.Second)))
+		if 2*seconds < r.choice.Seconds {
+			due = due.Add(-headStart)
 		}
 	}
 	if r.stages[stage].Along {

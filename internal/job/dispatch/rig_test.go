@@ -12,7 +12,6 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/load"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
-	"github.com/kestrel-ridge/chirpdb/internal/job/admit"
 	"github.com/kestrel-ridge/chirpdb/internal/job/ledger"
 	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
 	"github.com/kestrel-ridge/chirpdb/internal/job/schedule"
@@ -136,7 +135,7 @@ func (g *rig) step(event Event) {
 	before := g.State()
 	commands := g.Step(g.clock, event)
 	after := g.State()
-	g.require(after >= before || before == Replacing && after == Running, "it went from state %d to %d", before, after)
+	g.require(after >= before, "it went from state %d to %d", before, after)
 	g.require(!before.Ended() || len(commands) == 0, "it gave commands after its end")
 	g.require((after == Failed) == (g.Err() != nil), "in state %d its error is %v", after, g.Err())
 	for _, command := range commands {
@@ -180,8 +179,6 @@ func (g *rig) check(command Command) {
 	case BackUp:
 		g.checkSerial(c.Order.Serial)
 		g.require(c.Node != c.Order.Holder, "node %d is to back up its own tiles", c.Node)
-		line = fmt.Sprint(c)
-	case Replace:
 		line = fmt.Sprint(c)
 	}
 	g.pending, g.log = append(g.pending, command), append(g.log, line)
@@ -288,8 +285,6 @@ func (g *rig) answer(command Command) Event {
 			}
 		}
 		return e
-	case Replace:
-		return Replaced{admit.Replace(new(admit.Job), nil, admit.Cluster{}, c.Vacancy)}
 	}
 	return Adopted{}
 }

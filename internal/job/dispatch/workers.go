@@ -9,6 +9,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/fft"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
+	"github.com/kestrel-ridge/chirpdb/internal/job/admit"
 	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
 	"github.com/kestrel-ridge/chirpdb/internal/job/schedule"
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
@@ -31,6 +32,7 @@ type workers struct {
 	choice plan.Choice
 	// reviewed is the last stage at which the nodes were looked at.
 	reviewed int
+	standby  []int // see admit.Loan
 	joining  map[int]bool
 	joined   map[int]time.Duration // when each last did
 	slots    map[int]int
@@ -53,7 +55,10 @@ func newWorkers(choice plan.Choice) workers {
 
 // joinFirstWorkers asks the nodes that the run needs, and those that may hold its tasks from an earlier try.
 func (r *Run) joinFirstWorkers() {
-	r.state, r.reported, r.began = Joining, r.now, r.now
+	r.state, r.reportAt, r.began = Joining, r.now+reportEvery, r.now
+	if r.choice.Wait > 0 || r.config.Resumed { // to hear which nodes are busy
+		r.emit(Report{admit.Progress{Nodes: r.choice.Nodes}})
+	}
 	needed := r.choice.Nodes
 	if slices.ContainsFunc(r.stages, func(stage flow.Stage) bool { return stage.AtData }) {
 		spared := r.cluster.Spared()

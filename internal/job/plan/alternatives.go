@@ -13,6 +13,10 @@ type Alternatives struct {
 	// Cache, if set, is the ring of nodes through whose caches every plan reads. The plans are
 	// then those of a signal that is stored evenly on that ring.
 	Cache []int `json:"cache,omitempty"`
+	// Share is the seconds for which its least work would take all the nodes.
+	Share float64 `json:"share,omitempty"`
+	// Fixed says that the user has chosen its width, or has it stay with its rows.
+	Fixed bool `json:"fixed,omitempty"`
 	// Holders lists, in order, the nodes that store any of the input, or cache it.
 	Holders []int `json:"holders"`
 	// Slowness has a node's time for this job over a usual node's, where that is not 1.
@@ -96,4 +100,27 @@ func (t *Alternatives) Trim() {
 		}
 	}
 	t.Plans = kept
+}
+
+// Scale is a job's time and work on some number of nodes.
+type Scale struct {
+	Nodes   int     `json:"nodes"`
+	Seconds float64 `json:"seconds"`
+	Work    float64 `json:"work"`
+}
+
+// Scales returns how one of the plans would fare if it were given more nodes: its own Scale, and then the wider
+// and quicker ones of its kind. There are none if the job may not widen.
+func (t *Alternatives) Scales(plan int) (scales []Scale) {
+	if t.Fixed {
+		return nil
+	}
+	own := t.Plans[plan]
+	scales = []Scale{{own.Width(), own.Seconds, own.Work}}
+	for _, b := range slices.SortedFunc(slices.Values(t.Plans), func(a, b Alternative) int { return cmp.Or(a.Width()-b.Width(), cmp.Compare(a.Seconds, b.Seconds)) }) {
+		if last := scales[len(scales)-1]; b.Method == own.Method && b.Placement != Rebalance && b.Width() > last.Nodes && b.Seconds < last.Seconds {
+			scales = append(scales, Scale{b.Width(), b.Seconds, b.Work})
+		}
+	}
+	return scales
 }

@@ -14,6 +14,8 @@ const (
 	// is in overlapping the wire with arithmetic, and is not had where traffic takes the same cores.
 	finerMargin = 0.05
 	ampleTasks  = 12
+	// A cut within leanMargin of the least work is as good for a busy cluster. A finer one can also use more nodes, if it is lent any.
+	leanMargin = 0.08
 	// usualTasks is the number for each core where the best is not searched for.
 	usualTasks = 4
 	// Larger tasks gain nothing, and make recovery and second attempts coarse.
@@ -84,7 +86,7 @@ func (s *Planner) tasksFor(nodes []int, perCore float64) int {
 
 // bestCuts prices a plan with ever more tasks, until that makes it clearly dearer. A price may
 // stand still over a doubling and then fall, as when tasks become as short as stored pieces.
-// It returns the quickest cut, and also the one with the least work if that is clearly less, for a busy cluster.
+// It returns the quickest cut, and also one with about the least work if that is clearly less, for a busy cluster.
 func (s *Planner) bestCuts(ctx context.Context, w way, plan layoutPlan, fallback cut) []candidate {
 	var tried []candidate
 	least := math.Inf(1)
@@ -106,7 +108,13 @@ func (s *Planner) bestCuts(ctx context.Context, w way, plan layoutPlan, fallback
 		return c.Seconds <= least || ample && c.Seconds <= least*(1+finerMargin)
 	}
 	if k := slices.IndexFunc(tried, goodEnough); k >= 0 {
-		lean := slices.MinFunc(tried, func(a, b candidate) int { return cmp.Compare(a.work, b.work) })
+		leanest := slices.MinFunc(tried, func(a, b candidate) int { return cmp.Compare(a.work, b.work) })
+		lean := leanest
+		for _, c := range tried[:k+1] {
+			if c.work <= leanest.work*(1+leanMargin) && c.Seconds < lean.Seconds {
+				lean = c
+			}
+		}
 		if lean.work*(1+finerMargin) < tried[k].work {
 			return []candidate{tried[k], lean}
 		}

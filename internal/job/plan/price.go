@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/load"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 )
 
@@ -17,6 +18,10 @@ const (
 	fileSeconds    = 0.5e-3   // of a disk, for each copy of a task's rows
 	fileSeeks      = 16e-3    // more, if it spins: to the file, and back to what the head was doing
 	commitSyncs    = 4        // that a job then waits for in turn: two for its rows, and two for its manifest
+
+	// Each task, and each node that joins, costs the cluster so many more ends of requests than its stage counts: for its
+	// driver, its tables, and the threads that it wakes. A lone job hides most of that in its waits, but others pay (journal/one-pool.md).
+	taskCalls, enlistCalls = 4, 16
 
 	// familiar is how many others a node has recently worked with, and so has connections to.
 	familiar = 64
@@ -94,6 +99,11 @@ func (p *pricer) price(plan layoutPlan) priced {
 	// Each byte of the wire is counted where it is sent.
 	out.work = work.joint()
 	out.serving = out.work * serving.joint() / (serving.joint() + work.plus(-1, serving).joint() + nothing)
+	calls, first := enlistCalls*len(plan.nodes), &p.nodes[plan.nodes[0]]
+	for s := range plan.stages {
+		calls += taskCalls * plan.stages[s].Tasks
+	}
+	out.work += float64(calls) * load.RequestPass * first.handle / first.cores
 	// All nodes share a trunk, so a second of it is a second of each.
 	out.work = max(out.work, p.crossing(float64(out.WireBytes))*float64(len(p.nodes)))
 	return out

@@ -94,6 +94,7 @@ func (s *Schedule) snapshot(l *lane) *Snapshot {
 	}
 	for _, w := range s.order {
 		node := ledger.Node{ID: w.Node, Domain: w.domain, Cores: w.Cores, Slow: w.believed, Stalled: w.stalled, Takes: w.takesTasks(), Mirrors: w.believed.Most() < slowFactor}
+		node.Before.CPU = min(s.wait(w), s.work(l)/2) * float64(w.Cores) // any longer would dwarf the gain from each move
 		node.Before.Add(unsent[w.Node], &last.advice.Prices.Send)
 		for i := range l.stages[0] {
 			st, tasks := &s.stages[i], float64(w.queues[i].idle)

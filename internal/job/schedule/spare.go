@@ -68,7 +68,7 @@ func (s *Schedule) startSpares(ahead bool) (started []*Attempt) {
 			pays := func(seconds float64) bool {
 				return l.remaining >= caution*max(spareFactor*penalty*seconds, penalty*seconds+leastGain)
 			}
-			running := s.next(w) * s.stages[l.Stage].usual
+			running := s.next(w)*s.stages[l.Stage].usual + s.wait(w)
 			if !pays(running) || s.runsOn(l.Task, w.Node) != nil || s.tooFarAhead(w, l.Stage) {
 				continue
 			}
@@ -112,7 +112,7 @@ func (s *Schedule) holdsUpStretches(i int) bool {
 // latest returns the running tasks whose nodes are plainly slower than most, the latest first.
 func (s *Schedule) latest() (all []late) {
 	for _, w := range s.order {
-		if s.slowness(w) < scatter*s.median {
+		if s.slowness(w) < scatter*s.median && s.wait(w) == 0 {
 			continue
 		}
 		for _, a := range w.running {
@@ -136,7 +136,7 @@ func (s *Schedule) latest() (all []late) {
 // to need as long again.
 func (s *Schedule) remaining(a *Attempt) float64 {
 	w, cost := a.worker, s.cost(a)
-	return max(s.stages[a.Stage].usual*s.slowness(w)-cost, cost) * w.sharers()
+	return max(s.stages[a.Stage].usual*s.slowness(w)-cost, cost)*w.sharers() + s.wait(w)
 }
 
 // relieves reports whether racing an attempt would take clearly less of its node's time, in sending, than running it does.

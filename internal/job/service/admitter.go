@@ -36,6 +36,7 @@ type admitter struct {
 		// slowDisks is plan.SlowDisks, and hogged is load.Hogged, as they were when surveyed.
 		slowDisks, hogged []int
 		surveyed          time.Time
+		lent              time.Time // when free nodes last were
 	}
 }
 
@@ -230,7 +231,10 @@ func (s *Service) cluster() admit.Cluster { return admit.ClusterOf(s.Picture.Cac
 // cluster adds what only the admitter knows. The lock must be held while it is used.
 func (a *admitter) cluster() admit.Cluster {
 	c := a.Service.cluster()
-	c.Surge = a.mu.lag.Surge()
+	c.Usual, c.Surge = a.mu.lag.Crowd()
+	for _, node := range a.Spared() {
+		c.Unfit[node] = true
+	}
 	return c
 }
 
@@ -244,7 +248,7 @@ func (a *admitter) supervise(ctx context.Context, first record) {
 		}
 		err := a.appoint(ctx, r, lost)
 		if err == nil {
-			order := appointment{r, r.rev, silent}
+			order := appointment{r, r.rev, silent, a.lentTo(r)}
 			lost, silent = -1, -1
 			var committed bool
 			if err = a.callWhileUp(r.hurry(ctx), r.Driver, drivePath, order, &committed); err != nil {
@@ -264,6 +268,17 @@ func (a *admitter) supervise(ctx context.Context, first record) {
 			}
 		}
 	}
+}
+
+// lentTo lists the nodes that a job has besides its plan's, for a driver that takes it over.
+func (a *admitter) lentTo(r *record) []int {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	e := a.mu.jobs[r.ID]
+	if e == nil || e.Grant == nil || r.Epoch <= 1 {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(e.Grant.Nodes), func(node int) bool { return slices.Contains(r.Plan.Nodes, node) })
 }
 
 // appoint starts a queued job, or replaces a lost driver.

@@ -6,47 +6,56 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/load"
+	"github.com/kestrel-ridge/chirpdb/internal/job/admit"
+	"github.com/kestrel-ridge/chirpdb/internal/job/dispatch"
 	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
 )
 
 // reportLasts is how long a driver's report of what is left of its job is believed. A job that is held up uses no nodes.
 const reportLasts = 3 * time.Second
 
-// workLeft is a driver's report: the seconds that its job still needs of each node, and admit.Job's Written.
+// workLeft is a driver's report, with admit.Job's Written.
 type workLeft struct {
-	ID      string          `json:"id"`
-	Work    map[int]float64 `json:"work"`
-	Written int64           `json:"written,omitempty"`
+	ID string `json:"id"`
+	admit.Progress
+	Written int64 `json:"written,omitempty"`
 }
 
 // report sends the work that is left. Nothing waits for it, so a run outlives the admitter.
-func (d *driver) report(work map[int]float64) {
-	left := workLeft{d.id, work, written(&d.record.Plan, d.tracker.status().Stages)}
+func (d *driver) report(progress admit.Progress) {
+	left := workLeft{d.id, progress, written(&d.record.Plan, d.tracker.status().Stages)}
 	go func() {
 		ctx, cancel := context.WithTimeout(d.life, reportLasts)
 		defer cancel()
-		var slow []int
-		if d.askAdmitter(ctx, reportPath, left, &slow) == nil {
-			d.slowDisks.Store(&slow)
+		var advice dispatch.Advised
+		if d.askAdmitter(ctx, reportPath, left, &advice) == nil {
+			d.advice.Store(&advice)
 		}
 	}()
 }
 
-// serveReport answers with the nodes that should now get no second copies.
-func (s *Service) serveReport(_ context.Context, left workLeft) (slowDisks []int, _ error) {
+// serveReport answers with what the job is lent.
+func (s *Service) serveReport(_ context.Context, left workLeft) (advice dispatch.Advised, _ error) {
 	a := s.admitter.Load()
 	if a == nil {
-		return nil, s.notAdmitting()
+		return advice, s.notAdmitting()
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if e := a.mu.jobs[left.ID]; e != nil && e.Grant != nil {
-		e.Report(left.Work)
+		e.Report(left.Progress)
 		e.Written, e.heard = left.Written, monotonic.Now()
-		a.nudge()
+		if time.Since(a.mu.lent) >= admit.LendEvery || !e.HasLoan() {
+			c, now := a.cluster(), a.Clock.Now().Add(-a.lag())
+			a.start(c)
+			admit.Lend(a.jobs(), c, now)
+			a.mu.lent = monotonic.Now()
+		}
+		advice.Loan = e.TakeLoan()
 	}
 	a.survey()
-	return a.mu.slowDisks, nil
+	advice.SlowDisks = a.mu.slowDisks
+	return advice, nil
 }
 
 // survey brings slowDisks and hogged up to date, once a second at most. The lock must be held.

@@ -39,6 +39,8 @@ type appointment struct {
 	Rev    int64   `json:"rev"`
 	// Silent is the driver before, if the admitter could not reach it; or -1.
 	Silent int `json:"silent"`
+	// Lent is dispatch.History's.
+	Lent []int `json:"lent,omitempty"`
 }
 
 // phase is how far a driver has come with the job's present run.
@@ -66,9 +68,9 @@ type driver struct {
 	resigned  error           // why another node should drive; set before done is closed
 	calls     chan func(*run) // from workers
 	tracker   tracker
-	slowDisks atomic.Pointer[[]int] // as the admitter last gave them
-	involved  sync.Map              // see involve
-	phase     atomic.Int32          // set by the driver's goroutine
+	advice    atomic.Pointer[dispatch.Advised] // the admitter's, until it is taken
+	involved  sync.Map                         // see involve
+	phase     atomic.Int32                     // set by the driver's goroutine
 
 	// The rest belongs to the driver's goroutine.
 	record  *record
@@ -90,7 +92,7 @@ func (s *Service) drive(ctx context.Context, a appointment) (committed bool, err
 	if a.Silent >= 0 && a.Silent != s.Peers.Self() {
 		s.Peers.Doubt(a.Silent) // or the wait for its silence would be paid twice
 	}
-	d := s.driverFor(a.Record)
+	d := s.driverFor(a.Record, a.Lent...)
 	select {
 	case <-d.done:
 		return d.committed(), cmp.Or(s.life.Err(), d.resigned)
@@ -104,7 +106,7 @@ func (d *driver) in(p phase) bool { return phase(d.phase.Load()) == p }
 
 func (d *driver) committed() bool { return d.tracker.status().State == api.Done }
 
-func (s *Service) driverFor(r *record) *driver {
+func (s *Service) driverFor(r *record, lent ...int) *driver {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	old := s.mu.drivers[r.ID]
@@ -116,7 +118,7 @@ func (s *Service) driverFor(r *record) *driver {
 	}
 	ctx, cancel := context.WithCancel(r.hurry(s.life))
 	d := &driver{
-		Service: s, id: r.ID, epoch: r.Epoch, record: r, history: dispatch.History{Serial: int64(r.Epoch) << 40},
+		Service: s, id: r.ID, epoch: r.Epoch, record: r, history: dispatch.History{Serial: int64(r.Epoch) << 40, Lent: lent},
 		submitted: s.Clock.Local(r.Submitted), cancel: cancel, done: make(chan struct{}), published: make(chan struct{}),
 		calls: make(chan func(*run), 1024),
 	}

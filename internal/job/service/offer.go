@@ -86,7 +86,7 @@ func (s *Service) offer(ctx context.Context, r *record, why purpose) (v verdict,
 
 // demand returns an offered job, with its deadline.
 func (o *offer) demand(others []*admit.Job, lag time.Duration) *admit.Job {
-	job := &admit.Job{ID: o.ID, User: o.User, Length: o.Alternatives.Length(), Alternatives: o.Alternatives}
+	job := &admit.Job{ID: o.ID, User: o.User, Length: o.Alternatives.Length(), Size: admit.SizeOf(o.Alternatives), Alternatives: o.Alternatives}
 	job.Due = admit.Deadline(job, o.Submitted.Add(-lag), others)
 	return job
 }
@@ -170,34 +170,4 @@ func (s *Service) awaitStart(ctx context.Context, q inquiry) (left bool, err err
 	case <-ctx.Done():
 		return false, ctx.Err()
 	}
-}
-
-// vacancy asks the admitter for nodes in place of some that a running job has lost.
-type vacancy struct {
-	ID string `json:"id"`
-	admit.Vacancy
-}
-
-// replace returns a job's nodes with its vacancy filled. Between admitters it takes the first candidates.
-func (s *Service) replace(ctx context.Context, v vacancy) (nodes []int) {
-	ctx, cancel := context.WithTimeout(rpc.Hurried(ctx, true), offerTimeout)
-	defer cancel()
-	if s.askAdmitter(ctx, vacancyPath, v, &nodes) != nil {
-		return admit.Replace(new(admit.Job), nil, admit.Cluster{}, v.Vacancy)
-	}
-	return nodes
-}
-
-func (s *Service) serveVacancy(_ context.Context, v vacancy) ([]int, error) {
-	a := s.admitter.Load()
-	if a == nil {
-		return nil, s.notAdmitting()
-	}
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	job := new(admit.Job)
-	if e := a.mu.jobs[v.ID]; e != nil {
-		job = e.Job
-	}
-	return admit.Replace(job, a.jobs(), a.cluster(), v.Vacancy), nil
 }

@@ -13,7 +13,6 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs/httperr"
 	"github.com/kestrel-ridge/chirpdb/internal/base/memnet"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
-	"github.com/kestrel-ridge/chirpdb/internal/job/admit"
 	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
 )
@@ -56,25 +55,6 @@ func TestRoomIsNotKeptForAJobThatWasNeverWritten(t *testing.T) {
 		_, err := c.nodes[0].draft(t.Context(), alice, c.request(), toQueue)
 		c.must(err)
 		c.verify(0, c.wait(0, c.submit(c.request()).ID))
-	})
-}
-
-func TestTheAdmitterPicksReplacements(t *testing.T) {
-	memnet.Test(t, func(t *testing.T) {
-		c := newCluster(t, 3, smallMemory)
-		var a *admitter
-		for k := 0; a == nil; k++ {
-			time.Sleep(time.Millisecond)
-			a = c.nodes[k%3].admitter.Load()
-		}
-		busy := &admit.Job{ID: "busy", Grant: &admit.Grant{Nodes: []int{1}}, Work: map[int]float64{1: 100}}
-		a.mu.Lock()
-		a.mu.jobs[busy.ID] = &entry{Job: busy, offered: time.Now().Add(time.Hour), heard: time.Now().Add(time.Hour)}
-		a.mu.Unlock()
-		got := a.replace(t.Context(), vacancy{"other", admit.Vacancy{Kept: []int{0}, Lost: 1, Candidates: []int{1, 2}}})
-		if !slices.Equal(got, []int{0, 2}) {
-			t.Errorf("the job now has %v", got)
-		}
 	})
 }
 

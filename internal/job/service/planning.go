@@ -154,7 +154,7 @@ func (d *driver) replan(ctx context.Context) error {
 	if err := d.saveWith(ctx, &r, nil, ops); err != nil {
 		return err
 	}
-	*d.record, d.history.Littered = r, false
+	*d.record, d.history.Littered, d.history.Lent = r, false, nil
 	return nil
 }
 
@@ -207,7 +207,7 @@ func (d *driver) choose(ctx context.Context, r *record, ask plan.Request) (plan.
 // fit returns the plan that a grant names.
 func (r *record) fit(planner *plan.Planner, g *admit.Grant) (plan.Choice, error) {
 	choice, err := planner.Fit(r.Alternatives, g.Plan, g.Nodes)
-	choice.Crowding, choice.Wait = g.Crowding, g.Wait
+	choice.Crowding, choice.Wait, choice.Scales = g.Crowding, g.Wait, g.Scales
 	return choice, err
 }
 

@@ -64,6 +64,7 @@ type record struct {
 
 	// Length is its seconds on an idle cluster, and Due its deadline.
 	Length  float64   `json:"length"`
+	Size    float64   `json:"size,omitempty"` // see admit.SizeOf
 	Due     time.Time `json:"due"`
 	Started time.Time `json:"started,omitzero"`
 	// Alternatives has the ways to run it, and Grant the one that the admitter picked. They
@@ -238,9 +239,9 @@ func age(job *api.Job, now time.Time) {
 // demand returns the job as admission sees it. If it is running, it is taken to be
 // half done until its driver reports.
 func (r *record) demand() *admit.Job {
-	job := &admit.Job{ID: r.ID, User: r.User, Length: r.Length, Due: r.Due, Alternatives: r.Alternatives}
+	job := &admit.Job{ID: r.ID, User: r.User, Length: r.Length, Size: r.Size, Due: r.Due, Alternatives: r.Alternatives}
 	if r.State == api.Running {
-		job.Grant, job.Work = cmp.Or(r.Grant, &admit.Grant{Nodes: r.Plan.Nodes, Memory: r.Plan.Memory, Disk: r.Plan.Disk, Spill: r.Plan.Spill}), map[int]float64{}
+		job.Grant, job.Work = cmp.Or(r.Grant, &admit.Grant{Nodes: r.Plan.Nodes, Scales: r.Plan.Scales, Memory: r.Plan.Memory, Disk: r.Plan.Disk, Spill: r.Plan.Spill}), map[int]float64{}
 		job.Written = written(&r.Plan, r.Stages)
 		for _, node := range job.Grant.Nodes {
 			job.Work[node] = r.Plan.Seconds / 2

@@ -19,6 +19,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/load"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/method"
+	"github.com/kestrel-ridge/chirpdb/internal/job/admit"
 	"github.com/kestrel-ridge/chirpdb/internal/job/dispatch"
 	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
 	"github.com/kestrel-ridge/chirpdb/internal/job/schedule"
@@ -139,13 +140,13 @@ type work struct {
 }
 
 // withLater adds each node's part of the later sections to the seconds that are left of this one.
-func (w *work) withLater(left map[int]float64) map[int]float64 {
-	if w.later > 0 {
-		for _, node := range w.plan.Nodes {
-			left[node] += w.later / float64(len(w.plan.Nodes))
+func (w *work) withLater(p admit.Progress) admit.Progress {
+	if w.later > 0 && p.Work != nil {
+		for _, node := range p.Nodes {
+			p.Work[node] += w.later / float64(len(p.Nodes))
 		}
 	}
-	return left
+	return p
 }
 
 // workAfter returns the planned node-seconds of the tasks that come after one section's shares.

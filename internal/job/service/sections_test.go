@@ -20,6 +20,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/method"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
+	"github.com/kestrel-ridge/chirpdb/internal/job/admit"
 	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
@@ -238,7 +239,7 @@ func TestTheAdmitterHearsOfLaterSections(t *testing.T) {
 		0:   {{Stage: 2, From: 25, To: 50}, {Stage: 1, From: 50, To: 100}},
 	} {
 		w := work{plan: plan.Choice{Nodes: []int{3, 4}}, later: workAfter(stages, shares)}
-		if left := w.withLater(map[int]float64{3: 1}); left[3] != 1+want/2 || left[4] != want/2 {
+		if left := w.withLater(admit.Progress{Nodes: w.plan.Nodes, Work: map[int]float64{3: 1}}).Work; left[3] != 1+want/2 || left[4] != want/2 {
 			t.Errorf("after %v, %v s are left of %v", shares, left, want)
 		}
 	}

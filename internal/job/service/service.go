@@ -45,7 +45,6 @@ const (
 	progressPath = rpc.Prefix + "job/progress"
 	stopPath     = rpc.Prefix + "job/stop"
 	reportPath   = rpc.Prefix + "job/report"
-	vacancyPath  = rpc.Prefix + "job/vacancy"
 	offerPath    = rpc.Prefix + "job/offer"
 	startPath    = rpc.Prefix + "job/await-start"
 
@@ -115,7 +114,6 @@ func (s *Service) Routes(mux *http.ServeMux) {
 	mux.Handle("POST "+drivePath, rpc.JSON(s.drive))
 	mux.Handle("POST "+progressPath, rpc.JSON(s.progress))
 	mux.Handle("POST "+reportPath, rpc.JSON(s.serveReport))
-	mux.Handle("POST "+vacancyPath, rpc.JSON(s.serveVacancy))
 	mux.Handle("POST "+offerPath, rpc.JSON(s.serveOffer))
 	mux.Handle("POST "+startPath, rpc.JSON(s.awaitStart))
 	mux.Handle("POST "+queuePath, rpc.JSON(s.serveQueue))

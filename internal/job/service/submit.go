@@ -18,6 +18,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/user"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
+	"github.com/kestrel-ridge/chirpdb/internal/job/admit"
 	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/access"
@@ -173,6 +174,7 @@ func (s *Service) draft(ctx context.Context, caller api.Caller, request api.JobR
 		return nil, err
 	}
 	d.setPlan(choice, problem, s.reports)
+	d.Size = admit.SizeOf(d.Alternatives)
 	d.Length, d.Due, d.PlanSeconds = d.Alternatives.Length(), v.Due, s.Clock.Since(now).Seconds()
 	if why == toExplain {
 		d.explanation = planner.Explain(choice, v.Prices)
