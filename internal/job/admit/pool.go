@@ -88,7 +88,9 @@ func Lend(jobs []*Job, c Cluster, now time.Time) {
 	for _, job := range jobs {
 		byUser[job.User] = append(byUser[job.User], job)
 	}
-	v.users = c.rivals(len(byUser) - 1)
+	// No job that is here wants a free node, so work there delays only those to come. Moves between busy nodes delay one more.
+	v.users = c.rivals(0)
+	crowding := thrift * min(c.rivals(len(byUser)-1), v.users+1) / float64(max(1, len(v.nodes)))
 	leastBusy := slices.DeleteFunc(slices.Collect(maps.Values(v.nodes)), func(n *node) bool { return c.Unfit[n.id] })
 	slices.SortFunc(leastBusy, func(a, b *node) int { return cmp.Or(cmp.Compare(a.all, b.all), b.id-a.id) })
 	standby := idsOf(leastBusy[:min(len(leastBusy), mostStandby)])
@@ -109,7 +111,7 @@ func Lend(jobs []*Job, c Cluster, now time.Time) {
 		if due := Deadline(rest, now, byUser[job.User]); b.work > 0 && due.Before(job.Due) {
 			job.Due = due
 		}
-		job.loan.Due, job.loan.Standby, job.loan.Crowding = job.Due, standby, v.delay(float64(b.width))
+		job.loan.Due, job.loan.Standby, job.loan.Crowding = job.Due, standby, crowding*float64(b.width)
 		if b.wanted = min(b.bestWidth(v), job.widest) + b.heldUp(); b.wanted > b.width && firstClaim {
 			borrowers = append(borrowers, b)
 		}
