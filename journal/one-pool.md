@@ -37,7 +37,7 @@ It replaced `chargeOverruns`, the call for replacements and the driver's state o
 
 ## What each part gained
 
-These are p95s on 93 nodes, for seeds 1 to 3, with the wide cache. Three trials shared each cluster, and later ones ran about 5% cheaper. The first trial of seed 1 met a busy host.
+These are p95s on 93 nodes, for seeds 1 to 3, with the wide cache. Three trials shared each cluster, and later ones ran about 5% cheaper. The first trial of seed 1 was that machine's first, and those were always a third dearer.
 
 | Trial | Place in its cluster | p95, s | Processor seconds |
 |---|---|---|---|
@@ -50,7 +50,7 @@ These are p95s on 93 nodes, for seeds 1 to 3, with the wide cache. Three trials 
 
 | p50; p95 | Before | With the wide cache alone | With the pool too |
 |---|---|---|---|
-| The crowd, seed 1 | 1.9; 5.7 | 1.7; 4.7, for a draft | 1.6; 4.0, with cheaper calls too |
+| The crowd, seed 1 | 1.9; 5.7 | 1.7; 4.7, for a draft | 1.4; 3.7, with cheaper calls too |
 | The model's `crowd`, three seeds | 2.9; 8.6 | 2.3; 6.6 | 2.1; 5.2 |
 | Its `heavy` | 3.7; 10.4 | not kept; 9.0 | 2.7; 7.2 |
 | Its `large` | 6.2; 20.2 | not run | 4.7; 11.1 |
@@ -66,9 +66,13 @@ A burst leaves no node free, and afterwards jobs of two seconds end before more 
 - **Lending, with the old order.** The p95 was 5.3. New jobs took nodes from started ones that were due a little later, and tasks of 9 ms waited 5 s. A narrow job holds a node for seconds, so being passed once is enough.
 - **Nodes for one job alone.** A job that waited until its own nodes had under 0.3 s began half a second after they came free, since a queued job needs two more commits and is planned again. Nodes were 80 to 88% busy in a burst, and the p95 was 5.6 on cold caches.
   A wait of 0.8 s hides that. A pool that binds later needs drivers that start without nodes.
+- **Loans priced against every user of a burst.** Its last jobs stayed on four nodes beside ten idle ones. Against only the users to come, one seed's p95 went from 5.5 to 4.4. The model showed no change.
+- **Computed copies for crowds.** A toll on sent copies took the bytes on 93 nodes from 10 a sample to 7. But processor time went from 574 and 558 s to 610 and 575, and the p95 from 6.8 and 7.8 to 7.2 and 8.0.
 - **A cap on the price of work,** and ignoring differences of work under 15%. Both were to keep jobs from two nodes. Neither beat the model's noise, and the cap broke four of the admitter's tests.
 - **Spare attempts that pass a gate's queue.** They were never timed apart, and broke the gate's rule that a spare starts only in a slot of its own.
 - **A ledger that counts the whole wait.** A long one dwarfs the gain of each move, so no task left the node. It is capped.
+
+Skew is unharmed: a packed signal takes 1.01 times as long as an even one, and a job beside an unforeseen hog 1.18 times.
 
 ## What still sets the p95
 
