@@ -60,6 +60,14 @@ The last column also has other changes, to the methods' bytes.
 **The gain is from prices and order. Lending and waits, which are the pool itself, are lost in a crowd's noise.** In a second trial the p95 was 6.8 and 8.0 with them, and 7.8 and 7.6 without. The model agrees.
 A burst leaves no node free, and afterwards jobs of two seconds end before more nodes would pay. They matter to a large job that starts in a crowd: in the admitter's test it takes 4.6 s without, against a limit of 3.9.
 
+**It was kept by a trial on 75 two-core machines,** seven of them hogged, with `bench mixed --crowd --log2 26,29 --rate 1.3`. Each row is one run, so the margin between the designs may be noise.
+
+| | p50 | p95 | p99 | Wire bytes a sample |
+|---|---|---|---|---|
+| f4416be1 | 5.29 | 14.7 | 20.5 | |
+| Drivers that steal | 3.14 | 7.52 | 10.3 | 9.3 |
+| The pool | 2.74 | 6.58 | 7.95 | 8.5 |
+
 ## What failed
 
 - **Lending any free node.** Jobs went from 8 nodes to 24, and ended no sooner. The model's bytes rose from 4.1 a sample to 5.6, and its p95 from 6.9 to 7.9. So a loan is priced.
