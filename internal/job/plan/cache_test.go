@@ -26,7 +26,7 @@ func TestACacheIsFilledOnlyWhereThatPays(t *testing.T) {
 	} {
 		r := c.job.cacheable(75, c.uses)
 		r.Fixed = true
-		if _, e, _ := best(r); e.WillCacheOn > 0 != c.want {
+		if got, e, _ := best(r); e.WillCacheOn > 0 != c.want || got.Placement == Cache != c.want {
 			t.Errorf("%s:\n%s", name, e.Text())
 		}
 	}

@@ -156,6 +156,19 @@ func TestAPackedRecordingIsCachedBeforeItsFirstJob(t *testing.T) {
 	})
 }
 
+func TestNoJobCountsOnACacheThatHasLapsed(t *testing.T) {
+	began := time.Now()
+	for idle, want := range map[time.Duration]bool{replica.CacheLasts - time.Second: true, replica.CacheLasts: false} {
+		u, now := uses{Count: 5, Last: began, Ring: []int{1, 2}}, began.Add(idle)
+		var first, next plan.Request
+		u.tell(&first, now)
+		u.count(new(plan.Planner), false, now)
+		if u.tell(&next, now); first.Caching.Ring != nil != want || next.Caching.Ring != nil != want {
+			t.Errorf("after %v, one job is told of the ring %v, and the next of %v", idle, first.Caching.Ring, next.Caching.Ring)
+		}
+	}
+}
+
 type fillingDisk struct {
 	segment.Disk
 	full *atomic.Bool
