@@ -19,6 +19,8 @@ A model tester who wrote none of them looked for wrong answers in [digests](kept
 | 500 random draws of 2, 8, 16 and 32-bit samples in uneven boxes, with views and Faraday rotation | all that were accepted verified; 627 results had the same bits at both widths |
 | 240,000 shared fetches with failures, cancellations and forgotten runs, under the race detector | right bytes, and nothing left |
 
+Ingests were not tried for long enough to fill the digests' budget, nor on full disks. Sixteen by `scan` filled no cache at their close, as is meant on one machine, so many such fills at once are untried too.
+
 A digest's name has its version's number, which is never used again even after a restore, and its files' names and checksums. A twin that skips its checks is committed only beside an equal one that made them. Both were judged by reading, too.
 
 ## Open, from reading only
