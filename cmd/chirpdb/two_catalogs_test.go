@@ -133,6 +133,9 @@ func TestNoCatalogIsCreatedIfAnyNodeHasHadOne(t *testing.T) {
 	for node := range 3 {
 		o.start(node)
 	}
+	for node := range 3 { // one that had yet to run would make no catalog in any case
+		o.await("2", `grep -c '"starting"' m%d.log`, node)
+	}
 	o.refused("node 2 has had a catalog", "chirpdb catalog create --dir image")
 	o.run("! ls m?/data?/*/segment-*/catalog/log-*")
 }
