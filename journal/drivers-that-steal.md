@@ -15,6 +15,7 @@ Both ran once on 75 two-core machines, of which 7 were hogged, under `bench mixe
 | The pool | 2.74 | 6.58 | 7.95 | 8.5 |
 
 The patch has later changes, which did not run on those machines. On 93 nodes of one machine the two designs tied.
+Since its `thrift` went back to 2, the patch fails `TestAJobIsNotMadeSlowerThanIfItWaitedForAllTheOthers`: the 49th of sixty tiny jobs does not start at once. The other tests of jobs pass.
 
 ## The design
 
