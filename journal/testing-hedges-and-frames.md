@@ -22,7 +22,8 @@ Every promise was kept in each of these, including the collection of all files a
 | 6 nodes on 3 cores, 265 s | 80 s of blinks, and two each of a pause, a hung disk, and a one-way cut in each direction | 820 batches, 313 jobs, 445 drops, 1,557 reads |
 | 8 nodes, with seals, 200 s | 96 s of blinks, a wipe and a blackout | 855 batches, 224 jobs, 363 drops, 1,355 reads |
 | 6 nodes in network namespaces, 150 s, through Go, Python and SQL | 73 pauses and 44 cuts of 0.2 to 0.9 s | 576 batches and 72 jobs in Go; 183 ingests and 304 jobs in Python and SQL. Open files stayed under 270 a node. |
-| Simulation | a blink at a call, or a change made by two nodes at once | about 890 cases |
+| 6 nodes, with the pool of nodes that jobs share | 24 s of blinks, and a hung disk | 205 batches, 77 jobs, 110 drops, 310 reads |
+| Simulation | a blink at a call, or a change made by two nodes at once | about 890 cases, and 68 with the pool |
 
 Those cores were overloaded, so the records say nothing of the promised waits.
 
