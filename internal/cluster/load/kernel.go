@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/prometheus/procfs"
-	"github.com/prometheus/procfs/blockdevice"
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 
@@ -40,9 +42,8 @@ type counters struct {
 func (k kernel) readCounters(devices map[uint64]bool) (counters, error) {
 	c := counters{at: monotonic.Now(), busy: map[int64]float64{}, devices: len(devices)}
 	fs, errFS := procfs.NewDefaultFS()
-	block, errBlock := blockdevice.NewDefaultFS()
 	self, errSelf := procfs.Self()
-	if err := errors.Join(errFS, errBlock, errSelf); err != nil {
+	if err := errors.Join(errFS, errSelf); err != nil {
 		return c, err
 	}
 	stat, errStat := fs.Stat()
@@ -57,16 +58,28 @@ func (k kernel) readCounters(devices map[uint64]bool) (counters, error) {
 	c.allowed, c.ownCPU, c.ownDisk = status.CpusAllowedList, own.CPUTime(), float64(io.ReadBytes+io.WriteBytes)
 	c.resident, c.passed = float64(own.ResidentMemory()), float64(io.RChar+io.WChar)
 
-	disks, errDisks := block.ProcDiskstats()
-	for _, d := range disks {
-		if devices[unix.Mkdev(d.MajorNumber, d.MinorNumber)] {
-			c.diskBusy += float64(d.IOsTotalTicks) / 1000 / float64(len(devices))
-			c.diskWait += float64(d.WeightedIOTicks) / 1000 / float64(len(devices))
-			c.diskBytes += float64(d.ReadSectors+d.WriteSectors) * 512
-			c.diskRequests += float64(d.ReadIOs + d.WriteIOs)
+	disks, errDisks := os.ReadFile("/proc/diskstats")
+	c.addDisks(string(disks), devices)
+	return c, errors.Join(errStat, errStatus, errOwn, errIO, errDisks, k.readLink(&c))
+}
+
+// addDisks takes in some devices' lines of /proc/diskstats. A machine may have hundreds of others, which are not worth parsing.
+func (c *counters) addDisks(text string, devices map[uint64]bool) {
+	const major, minor, reads, sectorsRead, writes, sectorsWritten, busyMs, waitMs = 0, 1, 3, 5, 7, 9, 12, 13
+	var fields []string
+	number := func(field int) float64 {
+		n, _ := strconv.ParseUint(fields[field], 10, 64) // the kernel wrote it
+		return float64(n)
+	}
+	for line := range strings.Lines(text) {
+		fields = slices.AppendSeq(fields[:0], strings.FieldsSeq(line))
+		if len(fields) > waitMs && devices[unix.Mkdev(uint32(number(major)), uint32(number(minor)))] {
+			c.diskBusy += number(busyMs) / 1000 / float64(len(devices))
+			c.diskWait += number(waitMs) / 1000 / float64(len(devices))
+			c.diskBytes += (number(sectorsRead) + number(sectorsWritten)) * 512
+			c.diskRequests += number(reads) + number(writes)
 		}
 	}
-	return c, errors.Join(errStat, errStatus, errOwn, errIO, errDisks, k.readLink(&c))
 }
 
 // readLink takes the busiest link, since a bond or a bridge repeats its members' bytes.
