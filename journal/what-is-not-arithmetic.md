@@ -35,7 +35,7 @@ Handlers and `Peers` are as they were, and clients still speak HTTP.
 |---|---|
 | One multiplexed connection for everything | It would save most handshakes. But a slow reader needs a window, and so a copy and memory outside the budget, and one core would decrypt all of a peer's bytes. |
 | Our own client, and net/http's server | It keeps the headers' parsing, and the goroutine that each request starts to watch its caller. |
-| **Pipes and a trunk** (kept) | A pipe carries one call, on the caller's goroutine and one of the server's. The watch for a hang-up starts only after 20 ms. Small calls share a trunk, and a caller writes its own request, unless the kernel won't take it at once. |
+| **Pipes and a trunk** | A pipe carries one call, on the caller's goroutine and one of the server's. The watch for a hang-up starts only after 20 ms. Small calls share a trunk, and a caller writes its own request, unless the kernel won't take it at once. |
 
 | Both ends on one core, µs, three runs each in turn (`BenchmarkCall`, `BenchmarkFetch`) | net/http | Frames |
 |---|---|---|
@@ -107,3 +107,74 @@ The items that were changed add up to about a tenth of that time.
 
 Half of what is not arithmetic goes by bytes: 76 of the 231 on the wire, at 2.6 ns a byte, and 34 in files. A warm byte costs 0.95 ns in the benchmark, so most of that is packets and cold memory. Only two of its copies are ours, and each is under 1% of the profile.
 So the rest can't be halved without fewer bytes, and those depend on how wide a job is and where its second copy is made. What goes by calls falls with the number of tasks.
+
+## On 75 nodes
+
+The next profile had the wide cache and [drivers that steal](drivers-that-steal.md), before the pool replaced them. 75 nodes of a fifth of a core ran 72 jobs of 1.45 G samples in 32 s, and sent 19 GB.
+Each sample of the profile is given to what caused it. "Full" is the half seconds in which a node used four fifths of its share or more, which are what a burst waits for.
+
+| Cause | Seconds of 183 | Per cent when full | Counts |
+|---|---|---|---|
+| Arithmetic, with its self-checks | 36 | 25 | The jobs' own count is 27 s. |
+| Series | 18 | 11 | 7.2 GB in 33,000 requests, 14,000 of them under 64 KB |
+| Sent copies | 14 | 7 | 7.4 GB, of 67 jobs |
+| Rows, and filling and reading caches | 16 | 9 | 3.2 GB in 10,000 requests |
+| Replies' last writes, heads and routing | 13 | 6 | 120,000 requests |
+| Packets that timers let go | 11 | 6 | The links' caps and the bridge are some of it. |
+| Results' files on tmpfs, their sums and removal | 14 | 7 | |
+| Go's scheduler, its monitor, and growing stacks | 19 | 7 | 2.7 million switches |
+| Health, load, the catalog and repair | 13 | 3 | |
+| Handshakes | 8 | 5 | 4,100 pipes and 1,900 trunks, at 1.35 ms |
+| Tables and joins | 6 | 2.5 | 2,557 joins, for 1,298 planned places and 1,650 that had a task |
+| Page faults and the collector | 6 | 4 | 100 collections |
+| Planning and drivers | 4 | 4 | |
+| Pings for hedges, tasks' machinery, and the counting itself | 6 | 3 | 13,900 pings |
+
+No seal ran. The catalog's three members took another 8 s. **It is still flat, and the one change that was kept gains 0.3%.**
+
+**Most new pipes were needless.** The guess was that they were first meetings, or had been closed as idle. None was: each went to a peer that had already been given one.
+69% were finished after another pipe had served their call, since on a full node a handshake takes 50 to 170 ms. A fifth replaced pipes that a cancelled call had closed.
+In [a trial](not-taken/calls-wait-for-a-pipe.diff), a job's calls wait for the pipes that exist, until together they have waited as long as the last handshake took, or a fifth of a tick. A fixed wait for each call would leave a queue of short calls on one pipe for ever.
+Reads and ingest don't wait.
+
+| One run each, in this order | Pipes made | Seconds in handshakes | p50, p95 |
+|---|---|---|---|
+| Before | 4,132, 4,527, 4,043 | 8.1, 8.1, 8.9 | 1.55, 3.94; 2.02, 4.10; 2.05, 3.70 |
+| Calls wait | 3,314 | 6.8 | 1.51, 3.54 |
+| And make one more at a time (kept) | 2,838 | 6.7 | 1.95, 3.63 |
+
+The times are within the noise, and the second and third runs had the trials below in them. So it saves a third of the pipes, but under 1% of the time.
+**It was not taken,** since no lone job was timed, and a first use of a far peer would make its pipes half as fast. It passed the tests of calls and of jobs.
+
+**Only a node's own lines of `/proc/diskstats` are parsed,** which took reading the kernel's counters from 2.6 s to between 1.8 and 2.2.
+
+These gained nothing that the profile could show. [The first three](not-taken/small-savings.diff) are kept.
+
+| Trial | Before | After |
+|---|---|---|
+| Gathering a reply's tiles before they take their turn at the link | 1.08 s a GB served | 1.01, 1.07 |
+| Growing a caller's stack in one step | 2.7 s | 2.9, 2.8 |
+| Setting `SO_RCVLOWAT` without telling Go, so as not to wake its monitor | 5.0 s | 4.8, 5.5 |
+| P-256 for X25519, beside ML-KEM | 0.93, 0.91, 1.07 ms | 0.97, 0.95, 0.89 |
+| Huge pages for the heap | 0.7 to 1.1 million faults | 0.27 million, but all faults cost only 2 to 3 s, and such pages are hard to give back |
+
+**Page faults swing with the host, and not with the garbage.** They took 2.9, 20.0 and 2.3 s in runs of the same jobs. Most of the 20 were in the pool's huge pages, which the host had to supply. So the collector's pacing stays, and runs should be compared without their faults.
+
+### What is left, largest first
+
+The gains are estimates, as parts of a full node's time.
+
+| Gain | What | How |
+|---|---|---|
+| 10-15% | Bytes, which with their packets are two fifths. Jobs sent 11 a sample at every width from 4 to 32, and those planned on 4 nodes ran on 11. | Keep a job's splits and joins on the same few nodes, and move only whole stretches. Computing the copy does not help alone: a sent one costs about 14 ns a sample, as its arithmetic does. |
+| 6-8% | The cipher, and four copies round it | Give the session's keys to the kernel's TLS, whose cipher uses wide vectors. These machines are built without it. |
+| 3% | The filters, which are 1% of the samples and 6% of the bytes, and the slowest jobs | [One convolution for two](one-wide-cache.md#filters). |
+| 4% | Handshakes | Time the trial above on lone jobs and far links, and take it. Tell a peer of a cancelled call on the trunk, and skip the rest of the reply, so that the pipe lives. Let both ends call on one trunk. Ask a home for a task's pieces in one request. |
+| 2-3% | Requests for a few tiles | Send the edge series with the order, and replies under 32 KB on the trunk. |
+| 2% | Joins of nodes that get no task: a third of all | Ask for digests in a call that opens no run, and only of the nodes that store the rows. That also shortens the wait for the slowest join. |
+| 1-2% | Reads that are cancelled: 400 to 700 of 11,000 | Find whether they are hedges against homes that are only busy. If so, let a home that answers pings keep its reader. |
+| 1-2% | Tables, at 3 ms on each node of each job | Make those of splits and of joins apart, since three nodes in ten need only one. Keep shapes from job to job. |
+| 1%, or 10% of a first burst on a slow host | The pool's first faults on nodes that store little | Warm by what the cluster stores, since a wide cache gives every node work. |
+| 0.3%, but it grows with the cluster | `replica.choose` may look at every segment for each piece, under one lock. | Try this node's segments, or its neighbourhood's, first. |
+
+Upkeep and Go's scheduler look large in the total, but most of both falls where a node has time to spare.

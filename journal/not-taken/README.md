@@ -28,4 +28,6 @@
 | `last-copies-borrow-the-room.diff` | 63017046 | last copies fill the disks while their rack is away, and give that back ([last copies](../bugs/last-copies-left-room-for-jobs.md)) |
 | `loops-that-wake-together.diff` | 02836775 | polling loops that wake at the multiples of their periods ([a thousand nodes](../a-thousand-nodes.md)) |
 | `thread-and-tcp-switches.diff` | d39257e0 | Go's processors, its monitor thread and TCP's congestion control, set from a file while nodes run ([what is not arithmetic](../what-is-not-arithmetic.md)) |
+| `small-savings.diff` | 777ee6dc | gathered tiles, a stack grown in one step, and a raw `setsockopt` ([what is not arithmetic](../what-is-not-arithmetic.md#on-75-nodes)) |
+| `calls-wait-for-a-pipe.diff` | 25c5da1e | jobs' calls that wait for a pipe before they make another, with tests (the same) |
 | `drivers-that-steal.diff` | c135afcb | nodes that hand back unbegun tasks, and jobs that widen, with tests and docs ([drivers that steal](../drivers-that-steal.md)) |
