@@ -29,7 +29,9 @@ const (
 	horizon = 0.8
 	// ownHorizon is the same for the work of a job's own user, on the nodes that it would get, unless half of its
 	// own time is more. More of one user's jobs at once end no sooner, and slow everyone's calls (journal/floods.md).
-	ownHorizon = 0.25
+	ownHorizon = 0.1
+	// mostOwn is how many of one user's earlier jobs may be on a job's nodes, or committing, before it waits, however little work they report.
+	mostOwn = 2
 	// mostPassed is how many waiting users a job may pass. The first job of each is priced again whenever anything changes.
 	mostPassed = 16
 )
@@ -187,6 +189,12 @@ func waitsForOwn(job *Job, g *Grant, jobs []*Job, c Cluster) bool {
 	if len(own) == 0 || len(g.Nodes) == 0 {
 		return false
 	}
+	meets := func(other *Job) bool {
+		return 2*len(slices.DeleteFunc(slices.Clone(g.Nodes), other.Grant.has)) < len(g.Nodes)
+	}
+	if len(slices.DeleteFunc(slices.Clone(own), func(other *Job) bool { return !meets(other) || other.Due.After(job.Due) || other.Work == nil })) >= mostOwn {
+		return true
+	}
 	v, alt := newView(job, own, c), &job.Alternatives.Plans[g.Plan]
 	return v.price(alt, v.usable(g.Nodes)).Wait >= max(ownHorizon, alt.Seconds/2)
 }
@@ -209,4 +217,9 @@ func (j *Job) Take(g *Grant) {
 	for _, node := range g.Nodes {
 		j.Work[node] = (alt.Work - alt.Serving) / float64(len(g.Nodes))
 	}
+}
+
+func (g *Grant) has(node int) bool {
+	_, found := slices.BinarySearch(g.Nodes, node)
+	return found
 }

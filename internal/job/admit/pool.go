@@ -185,9 +185,8 @@ func (b *borrower) bestWidth(v *view) (width int) {
 
 // mayTake reports whether a node is free for the job, and the job has enough for it to do.
 func (b *borrower) mayTake(n *node) bool {
-	_, has := slices.BinarySearch(b.Grant.Nodes, n.id)
 	return n.all <= nearlyFree && b.width < b.wanted && b.work+b.wait > leastShare*float64(b.width+1) &&
-		!has && n.fits(b.Grant.Memory) && !slices.Contains(b.barred, n.id)
+		!b.Grant.has(n.id) && n.fits(b.Grant.Memory) && !slices.Contains(b.barred, n.id)
 }
 
 func byDue(a, b *Job) int { return cmp.Or(a.Due.Compare(b.Due), cmp.Compare(a.ID, b.ID)) }
