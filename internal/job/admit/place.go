@@ -75,7 +75,7 @@ func newView(job *Job, jobs []*Job, c Cluster) *view {
 		}
 		// A job that is due long after this one loses little by its work, and may be one of a flood.
 		soon := other.Due.Sub(job.Due).Seconds() <= DeadlineFactor*job.Length
-		if soon && (other.Grant == nil || len(other.Work) > 0) { // or else it only has to commit
+		if soon && other.User != job.User && (other.Grant == nil || len(other.Work) > 0) { // or else it only has to commit
 			users[other.User] = max(users[other.User], overlap(job, other))
 		}
 	}
