@@ -82,6 +82,18 @@ A burst leaves no node free, and afterwards jobs of two seconds end before more 
 
 Skew is unharmed: a packed signal takes 1.01 times as long as an even one, and a job beside an unforeseen hog 1.18 times.
 
+## Floods
+
+**The pool at first made a flood worse.** On eight nodes, another user's job took 1.9, 2.2 and 2.7 times as long as alone, against 1.65 to 1.8 before, and reads took twice as long. Three of the flood's jobs ran at once, and not one.
+Prompt reports let the next one in sooner, and the dearer price of work made each narrow for the sake of its own user.
+
+| Change | Times as long as alone | Reads' p99, s |
+|---|---|---|
+| At most two of a user's jobs on the same nodes | 2.3; on another machine 3.7, 1.5, 1.3 | 0.35; 0.49, 2.06, 0.37 |
+| And no price for delaying one's own user | on that other machine 1.8, 1.8, 1.5 | 0.15, 0.28, 0.38 |
+
+That is about where it was. The aim of 1.25 is not met.
+
 ## What still sets the p95
 
 Work: arithmetic is a quarter of the processors' time, and a sample still costs 9 to 11 wire bytes. On 93 nodes, no order could end a burst much under 5.5 s.

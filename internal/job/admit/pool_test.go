@@ -133,3 +133,22 @@ func BenchmarkLend(b *testing.B) {
 		Lend(jobs, c, epoch)
 	}
 }
+
+// Narrow jobs of a flood would run side by side, and leave others' reads and jobs less room.
+func TestAFloodRunsWideAndTwoAtATime(t *testing.T) {
+	alternatives := &plan.Alternatives{Plans: []plan.Alternative{{Others: 4, Speed: 4, Seconds: 1, Work: 4}, {Others: 2, Speed: 2, Seconds: 1.2, Work: 2.4}}}
+	var jobs []*Job
+	for i := range 10 {
+		jobs = append(jobs, &Job{ID: fmt.Sprint(i), User: "flood", Length: 1, Alternatives: alternatives, Due: epoch.Add(time.Duration(i))})
+	}
+	var started []*Job
+	for range jobs {
+		for _, job := range Start(jobs, idle(4, 0)) {
+			started = append(started, job)
+			report(job, 0.01, job.Grant.Nodes...)
+		}
+	}
+	if len(started) != 2 || len(started[0].Grant.Nodes) != 4 {
+		t.Errorf("%d start, the first on %v", len(started), started[0].Grant.Nodes)
+	}
+}
