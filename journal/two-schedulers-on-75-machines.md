@@ -34,6 +34,22 @@ Each row is one run on a fresh cluster, in the order of the first column. No job
 
 Run again alone, that pool's slowest twentieth took 2.48 s, so its p95 is 3.4 times that.
 
+### The main job alone
+
+A fourth question arose there: is a lone job any slower? Each build ran `bench --log2 33 --signal lone --warmups 1 --repeats 4` beside the same hogs, and the reference checked every result in patches.
+
+| | The first job, just after the ingest | The next four | Wire bytes a sample | Computing, preempted, with no task |
+|---|---|---|---|---|
+| f4416be1 | 6.2 | 8.3, 6.1, 5.2, 6.8 | 1.5 | about 47%; the rest was not kept |
+| With the pool | **12.3**, and 6.6 on a second fresh cluster | 6.5, 6.3, 6.5, 5.8 | 1.9 | 43%, 39%, 9% |
+
+It is no quicker and no slower, and its machines are still busy. The recording was being sealed throughout the new build's jobs. On the second cluster its seal ended 20 s after the ingest, with one job between.
+
+**The job of 12.3 s chose to send its second copy,** and predicted 14.7 s. We did not trace why. On the second cluster, the learnt rate of reading fell to 230 MB/s once the seal had been proven, and the planner then took the disks for the limit.
+So we guess that a seal's or an ingest's reads teach too low a rate, which favours the plan that reads its input once.
+
+The machines that had no hog were idle for 48% of f4416be1's lighter crowd and 43% of its heavier, and for 38 to 41% of the others that were sampled. Their host stole 11 to 15%.
+
 ## The answers
 
 1. **The pool is kept.** It led on every figure, but by less than two runs of one build may differ. It also did better with large jobs in the model, and deletes more.

@@ -96,4 +96,4 @@ The machines' time runs from the first submission to the last commit, so it incl
 - The reference took eight minutes of eight cores for 34 kinds of job, while the cluster stood idle. For comparisons in turn, check one run by the reference and the rest with `--no-reference`.
 - Nodes warned of 76 missing files of one packed recording, in the seconds when its job made others seem silent. Its results were right. Third copies were still being made, so we guess that reads fell back on ones that did not exist yet.
 
-Since this table, the first of the three kinds has been mended on one machine ([the storm of handshakes](storm-of-handshakes.md)). It has not run on separate machines.
+[The second table](two-schedulers-on-75-machines.md) has the same crowd after the wide cache and the pool, and what the admitter had lacked.
