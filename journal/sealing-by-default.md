@@ -22,3 +22,9 @@ The excess is at most *m* pieces an append. Three cures were weighed by reading,
 | Cut the pieces in time when they are sealed | A version's checksum is over its rows, so rows can't be cut. |
 | Let an earlier version list a part of a later one's stripes | Every earlier version stays readable, so its own files go only if it shares the new ones. But a stripe that is listed in part once lost its parity, and the proof now treats that as damage. A purged append's rows would also stay on the disks. |
 | Leave short appends with two copies | A recording made of them would never survive two losses. |
+
+## The simulation
+
+`make sim-daily` ran 3,780 cases with the default on, in nine minutes of 24 shards. Four failed, all in `seal-restore`: lost+found had a file that the check did not count as forgotten.
+The check lists the catalog just after a backup, and takes that for what the backup has. A seal that nobody asked for can commit in between. In 100 runs, five of the six in which it did so failed, and none of the others.
+The check now counts on only what was listed both before and after the backup. The first remedy took the backup again, but a checker saw that no backup from amid a commit would then be restored. The product did not change.

@@ -60,6 +60,20 @@ The machines that had no hog were idle for 48% of f4416be1's lighter crowd and 4
 
 **Wire bytes rose, where they were to halve.** f4416be1 ran narrow jobs on narrow caches, which moved little and took long. The wide cache lets jobs go wide, and a wide job with a long sweep sends its series and its second copy.
 
+## Back on one machine
+
+Commit f61c7bf1 has the pool, and a later change to the price of loans. It ran the crowd of 93 nodes for 48 s, in turn with f4416be1, on a quiet AMD EPYC with 32 cores. Nothing had been tuned to these seeds. Two results of each run were checked, and no job failed.
+
+| Seed | p50: f4416be1, new | p95 | Ratio | Slowest | Processor ns a sample | Wire bytes a sample | The new p95 over its slowest jobs alone |
+|---|---|---|---|---|---|---|---|
+| 21, the warm-up | 4.84, 2.06 | 13.5, 4.60 | 0.34 | 21.5, 5.9 | 197, 139 | 8.2, 10.5 | 7.5 |
+| 22 | 4.06, 3.02 | 11.1, 7.28 | 0.65 | 19.0, 8.5 | 147, 129 | 8.0, 9.5 | 9.6 |
+| 23 | 3.06, 2.04 | 8.96, 5.25 | 0.59 | 11.2, 6.8 | 146, 130 | 6.4, 10.1 | 6.7 |
+| 24 | 3.94, 2.87 | 12.2, 7.11 | 0.59 | 18.1, 8.7 | 151, 131 | 7.6, 10.3 | 12.1 |
+
+The warm-up flatters the new build, since a fresh machine's first run is slow. **So the ratio is 0.6 there, which misses even the milestone of a half.** A sample costs only an eighth less, and bursts still fill the processors.
+[The profile](what-is-not-arithmetic.md) ranks what is left.
+
 ## What we got wrong
 
 - We expected the scheduler to be most of the gain. It was a quarter.

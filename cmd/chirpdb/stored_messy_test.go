@@ -464,6 +464,9 @@ func (m messyCluster) recoverAll(s messySurvey) map[string]messyVersion {
 | bob load reloaded.result DIR/result.dump
 | ada set public --project P
 | bob set switched --project none`)
+	m.await("the proofs of the stripes", func() bool { // a copy that is made just after a start is proven later
+		return !slices.ContainsFunc(m.list(""), func(s api.Signal) bool { return s.Seal != nil && !s.Seal.Proven })
+	})
 	return m.latest()
 }
 

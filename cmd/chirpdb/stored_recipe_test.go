@@ -8,7 +8,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -229,11 +228,7 @@ func storeMessyCluster(t *testing.T) {
 	pack(t, m.dir, packed)
 
 	m.play("admin cluster start")
-	m.recoverAll(record.Stored)
-	m.await("the proofs of the stripes", func() bool { // a copy that is made just after a start is proven later
-		return !slices.ContainsFunc(m.list(""), func(s api.Signal) bool { return s.Seal != nil && !s.Seal.Proven })
-	})
-	record.Recovered = m.latest()
+	record.Recovered = m.recoverAll(record.Stored)
 	text, err := json.MarshalIndent(record, "", " ")
 	succeed(t, err)
 	succeed(t, os.WriteFile(recordOf(archive), append(text, '\n'), 0o600))

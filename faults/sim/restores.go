@@ -3,6 +3,7 @@ package sim
 import (
 	"encoding/json"
 	"io"
+	"maps"
 	"strings"
 	"time"
 
@@ -74,10 +75,15 @@ func (s *stage) rewind(backup io.Reader, taken time.Duration) (up func()) {
 	return up
 }
 
-// BackUp also notes the files that the backup lists.
+// BackUp also notes the files that the backup lists. Those are listed both before and after it, since a seal may commit meanwhile.
 func (s *stage) BackUp() io.Reader {
+	before := s.holders(s.all())
 	backup := s.Script.BackUp()
 	s.backedUp = s.holders(s.all())
+	maps.DeleteFunc(s.backedUp, func(description string, _ file) bool {
+		_, listed := before[description]
+		return !listed
+	})
 	return backup
 }
 
