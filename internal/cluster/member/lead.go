@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
@@ -183,9 +184,24 @@ func (v *View) serve(ctx context.Context, claim *catalog.Claim, work func(contex
 	work(term, claim.Fence)
 	why <- nil
 	end()
-
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second)
-	defer cancel()
-	_, _ = v.catalog.Commit(ctx, []catalog.Cond{claim.Fence}, catalog.Delete(claim.Fence.Key)) // or it goes with the node
+	v.giveUp(claim)
 	return <-why
+}
+
+// giveUp frees a name. If the catalog is away, it goes on trying in the background, since the claim lasts for as long as this node does.
+func (v *View) giveUp(claim *catalog.Claim) {
+	try := func() error {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(v.life), time.Second)
+		defer cancel()
+		_, err := v.catalog.Commit(ctx, []catalog.Cond{claim.Fence}, catalog.Delete(claim.Fence.Key))
+		return err
+	}
+	gone := func(err error) bool { return err == nil || errors.Is(err, errs.Conflict) }
+	if err := try(); !gone(err) {
+		go func() {
+			for !gone(err) && sleep.For(v.life, time.Second) {
+				err = try()
+			}
+		}()
+	}
 }

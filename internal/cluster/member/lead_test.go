@@ -2,8 +2,14 @@ package member_test
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/memnet"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
@@ -69,6 +75,33 @@ func TestADutyLeavesASlowHomeAndDoesNotBounceBack(t *testing.T) {
 		case node := <-began:
 			t.Errorf("node %d then took it from a sound node", node)
 		case <-time.After(2 * time.Second):
+		}
+	})
+}
+
+func TestANameThatIsGivenUpWhileTheCatalogIsAwayGoesToAnother(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		var away atomic.Bool
+		c := membertest.New(t, 2, 1, grpc.ChainUnaryInterceptor(func(ctx context.Context, req any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+			if _, commits := req.(*pb.TxnRequest); commits && away.Load() {
+				return nil, status.Error(codes.Unavailable, "there is no leader")
+			}
+			return handle(ctx, req)
+		}))
+		takeTurn := func(node int, work func()) (had bool) {
+			turn, done := context.WithTimeout(t.Context(), time.Minute)
+			defer done()
+			c.Views[node].Hold(turn, "turn", func(context.Context, catalog.Cond) {
+				defer done()
+				had = true
+				work()
+			})
+			return had
+		}
+		takeTurn(0, func() { away.Store(true) })
+		away.Store(false)
+		if !takeTurn(1, func() {}) {
+			t.Error("the first node has kept the name")
 		}
 	})
 }

@@ -22,6 +22,7 @@ const retryAfter = 100 * time.Millisecond
 // View is one node's copy of the registry, normally a few milliseconds old.
 // Reading it costs no call, and it stays as it was while the catalog is out of reach.
 type View struct {
+	life     context.Context // Join's
 	catalog  *catalog.Catalog
 	follower *catalog.Follower
 	self     int
@@ -36,7 +37,7 @@ type View struct {
 // It keeps the catalog told of the cluster's size. generation is that of the node's certificate:
 // once the node has been replaced, this process counts as down, whatever it claims.
 func Join(ctx context.Context, c *catalog.Catalog, self, generation int) (*View, error) {
-	v := &View{catalog: c, self: self, boot: rand.Text() + "." + strconv.Itoa(generation)}
+	v := &View{life: ctx, catalog: c, self: self, boot: rand.Text() + "." + strconv.Itoa(generation)}
 	v.state.Store(&state{changed: make(chan struct{})})
 	var own catalog.Entry
 	err := Persist(ctx, "waiting for the catalog", func() (err error) {

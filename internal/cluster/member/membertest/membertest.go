@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"testing"
 
+	"google.golang.org/grpc"
+
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog/catalogtest"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
@@ -22,12 +24,12 @@ type Cluster struct {
 	stops  []func() // nil for a stopped node
 }
 
-// New registers and starts some nodes, with made-up addresses.
-func New(t testing.TB, nodes, segmentsPerNode int) *Cluster {
+// New registers and starts some nodes, with made-up addresses. The options are for the catalog's server.
+func New(t testing.TB, nodes, segmentsPerNode int, options ...grpc.ServerOption) *Cluster {
 	t.Helper()
 	c := &Cluster{
 		Catalogs: make([]*catalog.Catalog, nodes), Views: make([]*member.View, nodes),
-		t: t, server: catalogtest.StartPatient(t), stops: make([]func(), nodes),
+		t: t, server: catalogtest.StartPatient(t, options...), stops: make([]func(), nodes),
 	}
 	addrs := make([]member.Addrs, nodes)
 	for id := range addrs {
