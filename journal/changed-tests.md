@@ -497,3 +497,9 @@ A model tester that had written none of them read the changes of fa9a51fa itself
 | The recipe of the messy cluster | **Narrower** for clusters that it makes from here on: their copy from lost+found has been `set`, and their recordings state their feeds. The stored ones are unchanged. |
 | SQL's scans | **Narrower**. Sums are compared with single samples only for uneven 2-bit levels, since even ones follow the power. Those are checked against a scan that starts elsewhere, and in Python against a burst's fluence, to 12%. |
 | The rest | New tests and cases. |
+
+## Changes for 0.5.0
+
+| Test | Why it changed | Change |
+|---|---|---|
+| `TestALongOpenIngestKeepsFewRecordsAndResumes` | It failed once in CI, with 13 batches in the catalog against a limit of 12, and then passed 60 of 60. A fold stops at a missing batch, and nothing bounded how far the test's batches overtook each other. That cause is from reading. | The last batch is sent after the others have ended, and the limit is 2. |
