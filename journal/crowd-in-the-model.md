@@ -47,7 +47,7 @@ These are medians of seeds 11 to 13. The traffic was chosen on seeds 1 to 4. The
 
 Long waits are means in the model, and the real 2.4 s was a median. "Calls, start and commit" is whatever a path's tasks don't account for. That includes gaps where the walk back misses a dependency, as it did in the real figure.
 
-**One check was not fitted.** The suite `burst` has the known command of [sixty users](../docs/performance.md#sixty-users). Real runs gave a p50 of 1.3 to 1.9 s and a p95 of 3.6 to 5.6. The model gives 1.1 (1.0-2.0) and 5.5 (3.8-8.4).
+**One check was not fitted.** The suite `burst` has the known command of [sixty users](../docs/performance.md#a-crowd-of-jobs). Real runs gave a p50 of 1.3 to 1.9 s and a p95 of 3.6 to 5.6. The model gives 1.1 (1.0-2.0) and 5.5 (3.8-8.4).
 Those runs had warm caches, a killed node, and reads and ingests beside them.
 
 ## Where it differs

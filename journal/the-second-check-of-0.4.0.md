@@ -49,7 +49,7 @@ The random faults found none of these. Each came from reading the code and aimin
 2. **An amendment made on 13 nodes kept three copies of its page after a seal at 9+3.** With those wiped it could still be read, but status counted a weakened version for good, and `cluster remove` of a dead node did not end in 60 s.
    Since ede7db11 the page is written again, and that removal takes 5 s.
 3. **An append that was open at the backup can't be resumed after a restore with loss, if it has since been sealed and its spare freed.** Its close needs the base's old page, and its rebase waits for the close.
-   Lost+found lists it whole. This is a [known issue](../README.md#known-issues).
+   Lost+found lists it whole. This is a [known issue](../docs/known-issues.md).
 
 ## Other failures of the checker
 

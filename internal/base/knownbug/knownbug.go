@@ -1,4 +1,4 @@
-// Package knownbug lets a test show a bug that is listed in the README's known issues, without failing the build.
+// Package knownbug lets a test show a bug that is listed in docs/known-issues.md or the README, without failing the build.
 package knownbug
 
 import "testing"

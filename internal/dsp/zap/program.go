@@ -7,9 +7,27 @@
 // recipe drops frames, they read it only blanked, and package detect drops those near the marks.
 // For a search the survey also finds dropouts (dropouts.go), which the method takes for gaps.
 //
-// # The definition in full
+// # The definition
 //
-// docs/numerics.md defines blocks, cells and the three tests. These rules complete it.
+// The input is cut into blocks of B samples, where B is 256, or 512 for real and 2-bit samples. Each test is made within a cell of
+// 1,024, 2,048 or 4,096 blocks of one channel: the fewest that last 2.5 ms, or else 4,096. It needs 32 clean blocks, which meet no gap
+// or blank and are not all zeros.
+//
+//  1. Impulses. Let m and q be the median and lower quartile of the clean blocks' powers, summed over polarisations. A block is blanked
+//     if its power is over m + 6 max((m - q) / 0.67449, m / 1024). So are up to two blocks on each side, as far as they last at most 260 µs.
+//  2. Kurtosis. Of a polarisation's n blocks that are still clean, take M = min(n, 128): numbers floor(i n / M). They go through the
+//     window sin(pi k / B)^2 and a transform. From one bin's powers p, SK = (M + 1) / (M - 1) * (M sum(p^2) / sum(p)^2 - 1), whose
+//     deviation is s = 2 M / sqrt((M - 1) (M + 2) (M + 3)). The bin is steady if ln SK < -4 s, and has bursts if ln SK > 6 s.
+//     Either makes it a stop band of the cell, in all polarisations.
+//  3. Impulses beside a carrier. If the steady bins have over 4/5 of the power, test 1 is repeated without them, and then test 2.
+//
+// By filter, the input is filtered and its blanks are then set to zero. The response is 0 in a stop band, and ramp(1/2 - B d) at d cycles
+// a sample from it, with the ramp of docs/numerics.md. A blank counts as a gap. Stop bands lower the weights of power, but not of voltages.
+// By frames, blanks are set to zero, and each frame whose sweep meets a blank or a stop band is dropped, with 8 on each side. That is the
+// default if an input channel makes 64 channels or more, and their longest sweep plus 17 frames is at most 0.5 ms, unless the job folds
+// by --par or searches samples of over 8 bits.
+//
+// # Finer rules
 //
 // Cells and clean blocks:
 //   - The last cell also takes what is left over. The tests take 2-bit samples at their fixed levels.

@@ -14,7 +14,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 )
 
-// docs/numerics.md defines the two tests, and journal/interference.md says why these numbers.
+// The package comment defines the two tests, and journal/interference.md says why these numbers.
 const (
 	impulseSigmas = 6
 	quartile      = 0.6744897501960817 // of a unit Gaussian
