@@ -4,9 +4,9 @@
 
 | Option | Outcome |
 |---|---|
-| Tighten the sentences | Not tried again. Earlier limits on length had been met in that way, and that is what made the pages cryptic. |
+| Tighten the sentences | Not tried. They were already too tight to read once. |
 | Move the detail to reference pages | Not taken. The reader still has to decide which pages to skip, and the text still has to be kept true. |
-| Rewrite each page, with the common case first | Taken: about 31,000 words, and 5,300 for the changelog. |
+| Rewrite each page, with the common case first | Taken: about 31,000 words, and 5,000 for the changelog. |
 
 A fact stayed if a user could act on it, or be misled without it. No promise or tolerance changed. Three kinds of text went:
 
