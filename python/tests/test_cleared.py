@@ -26,7 +26,6 @@ def test_a_fold_that_is_mostly_cleared_warns(cluster, db, noise, name, method):
         db.dedisperse(name, 126.3, channels=32, zap_time=blanks(7919), method=method, **FOLD)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Weights know nothing of a real response's echoes")
 def test_noise_folds_flat_through_a_response_with_echoes(db, noise, name):
     period = 4096
     db.ingest(name, noise(8 * SAMPLES), freq_mhz=400, bw_mhz=1)

@@ -83,6 +83,9 @@ func (l link) resolve(args recipe.Args) (s step, err error) {
 	if err == nil && len(l.storedWeights()) > 0 {
 		err = s.SetWeights()
 	}
+	if err == nil && s.NeedsDelays() {
+		err = s.SetDelays(recipe.Delays{})
+	}
 	return s, err
 }
 

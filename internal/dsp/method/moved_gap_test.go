@@ -31,22 +31,28 @@ func chirpOver(samples float64) func(float64) complex128 {
 	return func(u float64) complex128 { return cmplx.Rect(1, -math.Pi*u*u*samples) }
 }
 
-func (l link) filtered(t *testing.T, args recipe.Args, at func(float64) complex128) link {
-	t.Helper()
-	response := responseOf(l.Meta.Samples, at)
-	delays, err := weight.MeasureDelays(t.Context(), response.Meta, response.Read)
-	if err != nil {
-		t.Fatal(err)
-	}
-	args.Op, args.Delays = recipe.Filter, &delays
+// through resolves a filter, and measures its delays as a driver does.
+func (l link) through(t *testing.T, args recipe.Args, response flowtest.Signal) (step, error) {
+	args.Op = recipe.Filter
 	r, err := recipe.Resolve(args, l.Meta, &response.Meta)
-	if err == nil {
+	if err == nil && len(l.gaps) > 0 {
 		err = r.SetGaps(l.readGaps)
 	}
+	if err == nil && r.NeedsDelays() {
+		var delays recipe.Delays
+		if delays, err = weight.MeasureDelays(t.Context(), r, response.Read); err == nil {
+			err = r.SetDelays(delays)
+		}
+	}
+	return step{r, []flowtest.Signal{l.Signal, response}}, err
+}
+
+func (l link) filtered(t *testing.T, args recipe.Args, at func(float64) complex128) link {
+	t.Helper()
+	s, err := l.through(t, args, responseOf(l.Meta.Samples, at))
 	if err != nil {
 		t.Fatal(err)
 	}
-	s := step{r, []flowtest.Signal{l.Signal, response}}
 	made := s.run(t)
 	if err := s.verify(t, made); err != nil {
 		t.Fatal(err)
@@ -73,7 +79,7 @@ func TestAResponsesDelaysAreMeasured(t *testing.T) {
 		}, 49_960, 50_040, 10},
 	} {
 		response := responseOf(c.bins, c.at)
-		got, err := weight.MeasureDelays(t.Context(), response.Meta, response.Read)
+		got, err := weight.MeasureDelays(t.Context(), &recipe.Recipe{Response: &response.Meta}, response.Read)
 		if err != nil || max(got.Least-c.least, c.least-got.Least, got.Most-c.most, c.most-got.Most) > c.slop {
 			t.Errorf("response %d has delays from %d to %d, and got %+v, %v", i, c.least, c.most, got, err)
 		}

@@ -93,7 +93,7 @@ func (r *Recipe) probes(d *Detection, fine int, chirp Chirp, swept bool) (probes
 		}
 		probes = append(probes, p)
 	}
-	return probes
+	return append(probes, r.echoProbes(d, swept)...)
 }
 
 // IsSparse reports whether a value with so many valid frames, summed over its input channels, is a profile's and has lost nearly all.

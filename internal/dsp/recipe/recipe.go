@@ -56,7 +56,7 @@ type Args struct {
 	AxisDMs    []float64 `json:"axis_dm,omitempty" for:"dedisperse filter" help:"give all results the one time axis that a range over these [DMs] would"`
 	Length     int64     `json:"transform_length,omitempty" for:"dedisperse filter" help:"transform this many [samples] (default: the fewest that serve)"`
 	Definition int       `json:"definition,omitempty" help:"make the result as this [number] of the definition did (default: the latest)"`
-	// Delays are those of a complex response, if they move any gaps. The job's driver measures them, whatever a request says.
+	// Delays are those of the response, if it can move or echo any gaps. The job's driver measures them, whatever a request says.
 	Delays *Delays `json:"response_delays,omitempty"`
 
 	searched bool // see Recipe.FeedsSearch

@@ -64,8 +64,8 @@ func (r *Recipe) chooseZapBy() error {
 	switch by, frame := &r.Args.ZapBy, r.Results[0].frame(); *by {
 	case "":
 		*by = ByFrames
-		// Each ephemeris has its own DM, and one pass can't filter for some pulsars only. Frames would leave the rounding of a very bright carrier.
-		mustFilter := r.Args.Par != "" && r.Args.Definition >= strictDefinition || r.searchesWideSamples()
+		// Each ephemeris has its own DM, and one pass can't filter for some pulsars only. Frames would leave the rounding of a very bright carrier, and a response's echoes.
+		mustFilter := r.Args.Par != "" && r.Args.Definition >= strictDefinition || r.searchesWideSamples() || r.HasEchoes()
 		for i := range r.Results {
 			if mustFilter || frame < leastFrame || float64(r.Results[i].DropSpread()) > longestDrop*r.rate() {
 				*by = ByFilter

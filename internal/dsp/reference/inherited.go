@@ -93,7 +93,7 @@ func (j *job) probe(channel int, in, out lost) (wrong, asked float64) {
 	}
 	// A response's delays widen a gap, unless it keeps its sweep.
 	delays, each := r.GapDelays(), []int64{0}
-	delayed := delays != recipe.Delays{}
+	delayed := !delays.None()
 	if !r.KeepsSweeps(&j.result) {
 		each = []int64{delays.Least, delays.Most}
 	}

@@ -22,21 +22,30 @@ const (
 	strayEnergy = 0.005
 )
 
-// MeasureDelays returns those of a complex response, given a reader of its bins in complex64 or complex int8.
-// A stream whose bins are all real counts as a real response, which has none.
-func MeasureDelays(ctx context.Context, m signal.Meta, read func(context.Context, signal.Box, []byte) error) (recipe.Delays, error) {
+// MeasureDelays returns those of a recipe's response, given a reader of its bins in their plain coding.
+// A stream whose bins are all real counts as a real response, which has only echoes.
+func MeasureDelays(ctx context.Context, r *recipe.Recipe, read func(context.Context, signal.Box, []byte) error) (recipe.Delays, error) {
+	m := *r.Response
 	n := max(shortestWindow, min(1<<bits.Len64(uint64(4*m.Samples-1)), longestWindow))
-	room := memory.Get(fft.RowSize(n)*fft.VecBytes + (8+8+8+4)*n)
+	room := memory.Get(fft.RowSize(n)*fft.VecBytes + (8+8+8+4+2)*n)
 	defer room.Release()
-	w := newWindower(m, n, room.Bytes)
+	w, ofReal := newWindower(m, n, room.Bytes), echoes{peaks: map[int64]float64{}}
 	least, most, centre := math.MaxInt, math.MinInt, -1
 	for stream := range m.Streams() {
-		if err := w.measure(ctx, stream, read); err != nil {
+		isReal, err := w.measure(ctx, stream, read)
+		total := floats.Sum(w.energies)
+		if err == nil && isReal && r.HasEchoes() {
+			err = ofReal.add(ctx, w)
+		}
+		if err != nil {
 			return recipe.Delays{}, err
 		}
-		total := floats.Sum(w.energies)
 		if !(total > 0) { // or it is not finite, and the job fails
 			continue
+		}
+		if isReal {
+			clear(w.energies)
+			w.energies[0] = total
 		}
 		if centre < 0 { // delays repeat, so all are counted from one
 			centre = floats.MaxIdx(w.energies)
@@ -53,7 +62,11 @@ func MeasureDelays(ctx context.Context, m signal.Meta, read func(context.Context
 	}
 	centre = (centre+n/2)%n - n/2
 	samples := func(step int) int64 { return int64(math.Round(float64(centre+step) * float64(m.Samples) / float64(n))) }
-	return recipe.Delays{Least: samples(least), Most: samples(most)}, nil
+	d := recipe.Delays{Least: samples(least), Most: samples(most), Echoes: ofReal.list()}
+	if ofReal.most > 0 && r.DelaysGaps() { // a job that detects weighs them one by one
+		d.Least, d.Most = min(d.Least, -ofReal.most), max(d.Most, ofReal.most)
+	}
+	return d, nil
 }
 
 // windower finds how the energy of an impulse is spread in time by each stream of a response.
@@ -66,25 +79,32 @@ type windower struct {
 	hann     []float32
 	// energies is by delay, in steps of the response's length over the window's.
 	energies []float64
+	sketch   []complex64 // nil unless the response has over sketchBins
 }
 
 func newWindower(m signal.Meta, n int, room []byte) *windower {
 	take := func(bytes int) (part []byte) { part, room = room[:bytes], room[bytes:]; return part }
 	w := &windower{meta: m, row: fft.NewRow(n), spectrum: fft.Vecs(take(fft.RowSize(n) * fft.VecBytes))}
 	w.raw, w.bins, w.energies, w.hann = take(8*n), signal.As[complex64](take(8*n)), signal.As[float64](take(8*n)), signal.As[float32](take(4*n))
+	if m.Samples > sketchBins {
+		w.sketch = signal.As[complex64](take(8 * sketchBins))
+	}
 	for i := range w.hann {
 		w.hann[i] = float32(math.Pow(math.Sin(math.Pi*float64(i)/float64(n)), 2))
 	}
 	return w
 }
 
-// measure sets the energies of one stream.
-func (w *windower) measure(ctx context.Context, stream int, read func(context.Context, signal.Box, []byte) error) error {
-	n, isReal := len(w.bins), true
+// measure sets the energies of one stream, and reports whether its bins are all real.
+func (w *windower) measure(ctx context.Context, stream int, read func(context.Context, signal.Box, []byte) error) (bool, error) {
+	n, isReal, sketched := len(w.bins), true, int64(0)
 	clear(w.energies)
 	for first := int64(0); first < w.meta.Samples; first += int64(n / 2) {
 		if err := w.load(ctx, stream, first, read); err != nil {
-			return err
+			return false, err
+		}
+		for ; sketched < int64(len(w.sketch)) && sketched*w.meta.Samples/sketchBins < first+int64(n); sketched++ {
+			w.sketch[sketched] = w.bins[sketched*w.meta.Samples/sketchBins-first]
 		}
 		isReal = isReal && !slices.ContainsFunc(w.bins, func(h complex64) bool { return imag(h) != 0 })
 		values, peak := signal.As[float32](w.bins), float32(0)
@@ -104,11 +124,7 @@ func (w *windower) measure(ctx context.Context, stream int, read func(context.Co
 			w.energies[(n-k)%n] += re*re + im*im
 		}
 	}
-	if total := floats.Sum(w.energies); isReal {
-		clear(w.energies)
-		w.energies[0] = total
-	}
-	return nil
+	return isReal, nil
 }
 
 // load sets the window's bins, from one of the response's on. They repeat.
@@ -122,13 +138,22 @@ func (w *windower) load(ctx context.Context, stream int, first int64, read func(
 		if err := read(ctx, box, raw); err != nil {
 			return err
 		}
-		coding.Decode(signal.As[float32](w.bins[done:][:box.Len()]), raw, 0)
+		DecodeComplex(w.bins[done:][:box.Len()], raw, coding)
 		done += box.Len()
 	}
 	for i := once; i < int64(len(w.bins)); i++ {
 		w.bins[i] = w.bins[i-length]
 	}
 	return ctx.Err()
+}
+
+// DecodeComplex fills dst with samples in a plain coding, which may be real.
+func DecodeComplex(dst []complex64, src []byte, c signal.Coding) {
+	values := signal.As[float32](dst)[:c.Values()*int64(len(dst))]
+	c.Decode(values, src, 0)
+	for i := len(dst) - 1; i >= 0 && !c.Complex; i-- {
+		dst[i] = complex(values[i], 0)
+	}
 }
 
 // delayedGaps returns the gaps within a box of the transform's samples, once a response has delayed them. Each holds

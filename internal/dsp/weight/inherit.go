@@ -102,7 +102,7 @@ func movedGaps(ctx context.Context, r *recipe.Recipe, res *recipe.Result, box si
 			g.From, g.To = g.From-tail, g.To+head
 		}
 	}
-	if r.GapDelays() == (recipe.Delays{}) {
+	if r.GapDelays().None() {
 		return gaps, nil
 	}
 	delayed, err := delayedGaps(ctx, r, res, box)

@@ -164,8 +164,8 @@ func (d *driver) measureDelays(ctx context.Context) error {
 		return nil
 	}
 	if d.record.Delays == nil {
-		r, response := *d.record, d.problem.Inputs[1]
-		delays, err := weight.MeasureDelays(ctx, response.Meta, response.Read)
+		r := *d.record
+		delays, err := weight.MeasureDelays(ctx, d.problem.Recipe, d.problem.Inputs[1].Read)
 		if err != nil {
 			return err
 		}
