@@ -131,6 +131,7 @@ func BenchmarkStages(b *testing.B) {
 		{"fft", recipe.Args{Op: recipe.FFT}, 1 << 26, 1, 64},
 		{"ifft", recipe.Args{Op: recipe.IFFT}, 1 << 26, 1, 64},
 		{"filter", recipe.Args{Op: recipe.Filter}, 1 << 26, 1, 64},
+		{"rough filter", recipe.Args{Op: recipe.Filter}, 1024 * 16381, 1, 64},
 		{"prime fft", recipe.Args{Op: recipe.FFT}, 15<<20 + 7, 1, 64},
 		{"prime", dedisperse(recipe.Wrap, 1), 15<<20 + 7, 1, 64},
 	} {

@@ -21,7 +21,7 @@ func smallJobs() map[string]job {
 	in := func(c signal.Coding, samples int64, nchan, npol int) flowtest.Signal {
 		return record(c, samples, nchan, npol, noise(uint64(samples), 20))
 	}
-	one, prime := in(signal.ComplexInt8, 2048, 1, 1), in(signal.Complex64, 521, 1, 1)
+	one, prime, rough := in(signal.ComplexInt8, 2048, 1, 1), in(signal.Complex64, 521, 1, 1), in(signal.Complex64, 8*127, 1, 1)
 	filterbank := func(channels int) recipe.Args {
 		args := dedisperse(recipe.Trim, 0.1)
 		args.Output, args.Channels, args.Average = signal.Filterbank, channels, 1
@@ -36,6 +36,7 @@ func smallJobs() map[string]job {
 		"ifft":          newJob(recipe.Args{Op: recipe.IFFT}, 3, one),
 		"filter":        newJob(recipe.Args{Op: recipe.Filter}, 3, one, one),
 		"prime filter":  newJob(recipe.Args{Op: recipe.Filter}, 2, prime, prime),
+		"rough filter":  newJob(recipe.Args{Op: recipe.Filter}, 2, rough, rough),
 		"filterbank":    newJob(filterbank(1), 3, in(signal.ComplexInt8, 2048, 1, 2)),
 		"fine channels": newJob(filterbank(512), 3, in(signal.ComplexInt8, 2048, 1, 2)),
 	}
@@ -150,7 +151,7 @@ func TestHardSignalsRaiseNoAlarm(t *testing.T) {
 		"tiny":          noise(1, 1e-25),
 	} {
 		t.Run(name, func(t *testing.T) {
-			for _, n := range []int64{samples, samples - 1} {
+			for _, n := range []int64{samples, samples - 1, samples - 16} {
 				in := record(signal.Complex64, n, 1, 1, w)
 				narrow := record(signal.Float32, n, 1, 1, func(_ int, k int64) complex128 {
 					return complex(math.Exp(-math.Pow(float64(k-100), 2)/50), 0)

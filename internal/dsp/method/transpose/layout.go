@@ -80,13 +80,15 @@ func unitWidth(r *recipe.Recipe) int {
 }
 
 // matrixSize returns the length of the transforms that a recipe is built from.
-func matrixSize(r *recipe.Recipe) int {
-	n := int(r.Length)
-	if fft.Smooth(r.Length) {
-		return n
+func matrixSize(r *recipe.Recipe) int { return smoothSize(r.Length) }
+
+// smoothSize returns a smooth length itself, and for any other that of Bluestein's convolution.
+func smoothSize(length int64) int {
+	if fft.Smooth(length) {
+		return int(length)
 	}
-	// Bluestein's convolution is fastest with mostly twos.
-	n = convolutionSize(r.Length)
+	// It is fastest with mostly twos.
+	n := convolutionSize(length)
 	twos := max(0, bits.Len(uint(n))-6)
 	factor := fft.CeilDiv(n, 1<<twos)
 	for !fft.Smooth(int64(factor)) {
@@ -105,6 +107,11 @@ func wholeLayout(r *recipe.Recipe, tasks int) layout {
 func splitLayout(r *recipe.Recipe, parts int) layout {
 	width, size := unitWidth(r), matrixSize(r)
 	rows := chooseRows(r, size, parts)
+	if length := int(r.Length); size != length && !r.Halved() {
+		if own := chooseRows(r, length, parts); 2*own >= min(parts, mostParts(length)) && own > 1 && length/own <= maxRow {
+			size, rows = length, own // see rough.go
+		}
+	}
 	banded := rows
 	if isFolded(r) {
 		banded = rows/2 + 1
@@ -121,11 +128,11 @@ func isFolded(r *recipe.Recipe) bool {
 // mostParts returns how many parts can each have both a row and a block of columns.
 func mostParts(size int) int { return int(math.Sqrt(float64(size/fft.Block))) + 1 }
 
-// chooseRows returns the divisor of a smooth size that makes the best matrix.
+// chooseRows returns the smooth divisor of a size that makes the best matrix.
 func chooseRows(r *recipe.Recipe, size, parts int) int {
 	parts = min(parts, mostParts(size))
 	ideal := max(parts, min(max(size/cachedRow, leastRows), cachedRows), size/maxRow)
-	if r.Args.Op != recipe.Dedisperse && fft.Smooth(r.Length) {
+	if r.Args.Op != recipe.Dedisperse && size == int(r.Length) {
 		ideal = max(ideal, min(leastSpectrumRun*parts, int(math.Sqrt(float64(size)))))
 	}
 	if isFolded(r) {
@@ -133,7 +140,7 @@ func chooseRows(r *recipe.Recipe, size, parts int) int {
 	}
 	ideal = max(1, min(ideal, size/(fft.Block*parts)))
 
-	best, least := 1, math.Inf(1)
+	best, least, isSmooth := 1, math.Inf(1), fft.Smooth(int64(size))
 	for fives := 1; size%fives == 0; fives *= 5 {
 		for odd := fives; size%odd == 0; odd *= 3 {
 			for rows := odd; size%rows == 0; rows *= 2 {
@@ -141,8 +148,10 @@ func chooseRows(r *recipe.Recipe, size, parts int) int {
 				if r.Halved() && twos == 0 {
 					break // centring the band must move bins within their rows
 				}
-				// Rows with few factors of two leave vector lanes idle.
-				cost := math.Abs(math.Log2(float64(rows)/float64(ideal))) + 0.3*float64(max(0, 8-twos))
+				cost := math.Abs(math.Log2(float64(rows) / float64(ideal)))
+				if isSmooth { // rows with few factors of two leave vector lanes idle
+					cost += 0.3 * float64(max(0, 8-twos))
+				}
 				cost += 2 * max(0, math.Log2(float64(parts)/float64(rows))-0.5)
 				if cost < least {
 					best, least = rows, cost

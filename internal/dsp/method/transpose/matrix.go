@@ -13,7 +13,8 @@ type matrix struct {
 	// Rows from carried on are never sent. Those before it that are past the
 	// bands go with their mirror images.
 	rows, carried int
-	rowSize       int // of the spectrum of one row
+	rowLength     int // of the transforms of one row, which are longer than a rough one
+	rowSize       int // of their spectra
 
 	row     func() *proof.Row
 	columns func() *fft.Columns
@@ -22,8 +23,9 @@ type matrix struct {
 }
 
 func (p *program) newMatrix(panels split, carried int) *matrix {
-	m := &matrix{panels: panels, bands: p.bands, rows: p.rows, carried: carried, rowSize: fft.RowSize(panels.total)}
-	m.row = sync.OnceValue(func() *proof.Row { return proof.NewRow(panels.total, p.seed) })
+	m := &matrix{panels: panels, bands: p.bands, rows: p.rows, carried: carried, rowLength: smoothSize(int64(panels.total))}
+	m.rowSize = fft.RowSize(m.rowLength)
+	m.row = sync.OnceValue(func() *proof.Row { return proof.NewRow(m.rowLength, p.seed) })
 	m.columns = sync.OnceValue(func() *fft.Columns { return fft.NewColumns(m.rows) })
 	m.order = sync.OnceValue(func() []int32 {
 		order := make([]int32, m.rows)
@@ -35,6 +37,9 @@ func (p *program) newMatrix(panels split, carried int) *matrix {
 	m.weights = sync.OnceValue(func() *weights { return newWeights(m.rows, carried, panels.total, p.seed) })
 	return m
 }
+
+// isRough reports whether its rows are: see rough.go.
+func (m *matrix) isRough() bool { return m.rowLength != m.panels.total }
 
 // mirrored returns the rows [from, to) of a band whose mirror images go with it.
 func (m *matrix) mirrored(band int) (from, to int) {

@@ -10,8 +10,9 @@
 //	inverse  twiddles and inverse transforms of length R, stored in stripes
 //
 // The spectrum is never put in order. A plain transform is the first or the
-// second half of that. A length with a factor above 5 is done as one or two
-// filters of about twice the length (bluestein.go). Streams that are short or
+// second half of that. A length with a factor above 5 has that in its rows (rough.go)
+// or, if it has too few small ones, is done as one or two filters of about twice
+// the length (bluestein.go). Streams that are short or
 // many go through the same steps within one task, as matrices of one row.
 //
 // Every tile is sealed, every column transform is covered by a ledger
@@ -104,7 +105,7 @@ func New(rec *recipe.Recipe, shape flow.Shape) (flow.Program, error) {
 func newProgram(recipe *recipe.Recipe, seed uint64, g gather, l layout) *program {
 	p := &program{recipe: recipe, seed: seed, layout: l, gather: &g}
 	p.flat = sync.OnceValue(func() []fft.Vec { return flatResponse(1 / float32(recipe.Length)) })
-	if fft.Smooth(recipe.Length) {
+	if int64(l.rows)*int64(l.panels.total) == recipe.Length {
 		p.planSmooth()
 	} else {
 		p.planBluestein()

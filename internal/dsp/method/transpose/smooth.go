@@ -13,7 +13,7 @@ const (
 	orderSeconds = 2e-9 // to put a spectrum into natural order, or take it out
 )
 
-// planSmooth lays out the steps for a length of the form 2^a 3^b 5^c.
+// planSmooth lays out the steps for a matrix of the recipe's own length.
 func (p *program) planSmooth() {
 	r, m := p.recipe, p.newMatrix(p.panels, p.rows)
 	var forward *exchange
@@ -37,7 +37,11 @@ func (p *program) planSmooth() {
 		p.gatherAs(theResponse, p.bands)
 	}
 	back := p.newExchange(m, len(r.Results)*p.width, signal.Complex64)
-	p.add("rows", p.bands, func(t *task) func() error { return t.filterRows(forward, back) })
+	filter := (*task).filterRows
+	if m.isRough() {
+		filter = (*task).filterRoughRows
+	}
+	p.add("rows", p.bands, func(t *task) func() error { return filter(t, forward, back) })
 	p.addInverse(back, nil)
 }
 
@@ -64,25 +68,34 @@ func (t *task) spendOnRows(m *matrix, transforms int, secondsMore float64) {
 func (t *task) finishSpectrum(x *exchange, out *output) func() error {
 	first, rows := x.bands.span(t.part)
 	n := x.panels.total
-	receive, put := t.receiveRows(x), t.deliver(out)
-	spec, band := t.vecs(x.rowSize), t.newBand(rows, n, 8)
+	transform, put, band := t.naturalBins(x), t.deliver(out), t.newBand(rows, n, 8)
 	var flipped []byte
 	if rows > 1 {
 		flipped = t.scratch(8 * rows * n)
 	}
-	t.spendOnRows(x.matrix, 1, orderSeconds)
 	return func() error {
 		for i := range rows {
-			src, coding, err := receive(0, first+i)
-			if err != nil {
-				return err
-			}
-			bins := signal.As[complex64](band.row(i))
-			if err := x.row().Forward(spec, src, coding, func(piece fft.Piece) { piece.Store(bins) }); err != nil {
+			if err := transform(first+i, signal.As[complex64](band.row(i))); err != nil {
 				return err
 			}
 		}
 		return put(0, [][]complex64{signal.As[complex64](band.stripe(flipped))})
+	}
+}
+
+// naturalBins returns a function that transforms one row of the task's band into natural order.
+func (t *task) naturalBins(x *exchange) func(row int, bins []complex64) error {
+	if x.isRough() {
+		return t.roughBins(x)
+	}
+	receive, spec := t.receiveRows(x), t.vecs(x.rowSize)
+	t.spendOnRows(x.matrix, 1, orderSeconds)
+	return func(row int, bins []complex64) error {
+		src, coding, err := receive(0, row)
+		if err != nil {
+			return err
+		}
+		return x.row().Forward(spec, src, coding, func(piece fft.Piece) { piece.Store(bins) })
 	}
 }
 

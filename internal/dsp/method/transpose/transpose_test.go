@@ -111,6 +111,25 @@ func TestFineChannelsOfAPrimeLength(t *testing.T) {
 	}
 }
 
+func TestALengthWithSomeSmallFactorsSendsNoMoreThanASmoothOne(t *testing.T) {
+	sent := func(args recipe.Args, samples int64) (bytes float64) {
+		inputs := []flowtest.Signal{record(signal.ComplexInt8, samples, 1, 2, noise(1, 20))}
+		if args.Op == recipe.Filter {
+			inputs = append(inputs, record(signal.Complex64, samples, 1, 1, noise(2, 20)))
+		}
+		outcome, _ := newJob(args, 4, inputs...).verify(t)
+		for _, stage := range outcome.Used {
+			bytes += float64(stage.FetchBytes)
+		}
+		return bytes / float64(samples)
+	}
+	for _, args := range []recipe.Args{{Op: recipe.Filter}, {Op: recipe.FFT}, {Op: recipe.IFFT}, dedisperse(recipe.Wrap, 1, 2)} {
+		if rough, smooth := sent(args, 64*1021), sent(args, 64*1024); rough > 1.05*smooth {
+			t.Errorf("%s fetches %.1f bytes a sample, and %.1f at a smooth length", args.Op, rough, smooth)
+		}
+	}
+}
+
 func TestEveryShortLength(t *testing.T) {
 	for n := range int64(70) {
 		in := record(signal.ComplexInt8, n+1, 1, 1, noise(1, 20))
