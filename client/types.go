@@ -30,6 +30,7 @@ type (
 	SetRequest          = api.SetRequest
 	Terms               = api.Terms
 	AmendRequest        = api.AmendRequest
+	ExtractRequest      = api.ExtractRequest
 	Member              = api.Member
 	Check               = api.Check
 	Closed              = api.Closed

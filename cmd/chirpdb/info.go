@@ -76,6 +76,9 @@ func describe(w io.Writer, s client.SignalInfo) {
 		}
 		describeUnlisted(w, s.Made.Unlisted, "\t")
 	}
+	if e := s.Extracted; e != nil && e.Input.Name != "" {
+		fmt.Fprintf(w, "extracted\tfrom %s\n", e.Input)
+	}
 	describeMembers(w, s)
 	if !s.Withheld {
 		fmt.Fprintf(w, "gaps\t%s\n", gapsText(s))

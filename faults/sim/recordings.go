@@ -53,6 +53,13 @@ var recordingScenarios = map[string]scenario{
 		s.begin()
 		s.DumpAndLoad(a)
 	},
+	"extract": func(s *stage) {
+		s.Ingest("a")
+		a := s.Ingest("a")
+		s.begin()
+		s.Extract(a)
+		s.Purge(client.Ref{Name: a.Name})
+	},
 	"heal": func(s *stage) {
 		s.Ingest("a")
 		s.loseLargestPiece()

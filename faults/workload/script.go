@@ -295,6 +295,14 @@ func (s *Script) expectUser(name string, want bool) {
 	})
 }
 
+// Extract copies the whole of a version's stretch of time to a new recording.
+func (s *Script) Extract(ref client.Ref) {
+	s.copy(ref, func(c *client.Client, into string) (client.Ref, error) {
+		made, err := c.Extract(s.a.life, client.ExtractRequest{Input: ref.String(), Into: into})
+		return made.Ref(), err
+	})
+}
+
 // DumpAndLoad dumps a version, and loads it under a new name.
 func (s *Script) DumpAndLoad(ref client.Ref) {
 	var dump bytes.Buffer

@@ -69,7 +69,9 @@ func (s *Signal) StoredBytes(b signal.Box) int64 {
 
 // RecordingStart returns the start of the recording that a version is or was made from, if that was kept.
 func (s *Signal) RecordingStart() *signal.Time {
-	if s.Made == nil {
+	if s.Extracted != nil {
+		return new(s.Extracted.RecordingStart)
+	} else if s.Made == nil {
 		return new(s.Start)
 	}
 	return s.Made.RecordingStart

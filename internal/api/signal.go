@@ -51,9 +51,11 @@ type Signal struct {
 	RunBy string `json:"run_by,omitempty"`
 	// LabelledBy is the administrator whose label such a result has. It is empty if the label is its maker's, as one that a remake kept is.
 	LabelledBy string `json:"labelled_by,omitempty"`
+	// Extracted is nil unless the samples were copied from a stretch of another recording.
+	Extracted *Extraction `json:"extracted,omitempty"`
 	// Seal is nil unless its rows are in stripes.
 	Seal *Seal `json:"seal,omitempty"`
-	// Withheld marks the description of a private result that is ForOutsiders. It is never stored.
+	// Withheld marks the description of a private result or extract that is ForOutsiders. It is never stored.
 	Withheld bool `json:"withheld,omitempty"`
 	// Members are the versions that a join or an amendment reads, in order of channel. Its counts are then theirs.
 	Members []Member `json:"members,omitempty"`

@@ -12,16 +12,23 @@ import (
 // A recording's header says what was observed, and is public. What jobs are asked to do with its samples, and what they
 // report, says what was found there: a cut-out's start and DM are those of a burst. So those are as private as the samples.
 
-// ForOutsiders returns what those who may not read a version see of it. A result then has its recording's start.
+// ForOutsiders returns what those who may not read a version see of it. A result or an extract then has its recording's start.
 func (s Signal) ForOutsiders() Signal {
-	made := s.Made
-	if made == nil {
+	if !s.IsFinding() {
 		return s
 	}
 	// The rest would show the job's options: the header has its RM, the rate its period, and the time folded its sweep.
 	s.Withheld, s.Meta = true, signal.Meta{
 		Kind: s.Kind, Coding: s.Coding, Samples: s.Samples, NChan: s.NChan, NPol: s.NPol, Bins: s.Bins,
-		FreqMHz: s.FreqMHz, BWMHz: s.BWMHz, Start: *cmp.Or(made.RecordingStart, &signal.Time{}),
+		FreqMHz: s.FreqMHz, BWMHz: s.BWMHz, Start: *cmp.Or(s.RecordingStart(), &signal.Time{}),
+	}
+	s.Members = slices.Clone(s.Members)
+	for i := range s.Members {
+		s.Members[i].First = 0 // which would place an extract against another member
+	}
+	made := s.Made
+	if made == nil {
+		return s
 	}
 	s.Made = &Provenance{
 		Job: made.Job, Request: made.Request.forOutsiders(), Release: made.Release, Method: made.Method, Tolerance: made.Tolerance,

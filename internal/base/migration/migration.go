@@ -35,6 +35,7 @@ var Known = []string{
 	"suspects",
 	"charges",
 	"alternate-gaps",
+	"extracts",
 	"pages",
 }
 

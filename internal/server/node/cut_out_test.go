@@ -49,6 +49,17 @@ func TestACutOutHoldsItsPulse(t *testing.T) {
 	} {
 		must(ann.sql.Exec(ctx, statement))
 	}
+	const each = `EXTRACT (SELECT 'spike', dm, reference, recording_time - 0.001 AS "from", 'raw' || pulse AS "into" FROM pulses('late')) WITH (duration = 0.002)`
+	for _, statement := range []string{each, each, `EXTRACT raw0 INTO shorter WITH (from = 0.0005, duration = 0.001)`} {
+		must(ann.sql.Exec(ctx, statement))
+	}
+	if !holdsSpike(t, annClient, "raw0@1") || !holdsSpike(t, annClient, "shorter") {
+		t.Error("an extract misses its pulse")
+	}
+	_, _, err := ann.query(t, `EXTRACT (SELECT name, name || '.x' AS "into" FROM signals WHERE name IN ('found', 'shorter'))`)
+	if err == nil || !strings.Contains(err.Error(), "1 of 2") || !holdsSpike(t, annClient, "shorter.x") {
+		t.Errorf("a query of which one row is refused gives %v", err)
+	}
 	burst := must(annClient.Info(ctx, "burst"))
 	if burst.Dedispersed.ReferenceMHz != 700 || !holdsSpike(t, annClient, "burst") || !holdsSpike(t, annClient, "again") {
 		t.Errorf("the cut-out, referred to %g MHz, should hold the pulse at 700", burst.Dedispersed.ReferenceMHz)
@@ -66,6 +77,8 @@ func TestOnlyReadersSeeWhatWasFoundInAPrivateRecording(t *testing.T) {
 		`SEARCH spike WITH (dm = '0:2:1') INTO found`,
 		`DEDISPERSE spike WITH (dm = 1.23456789, from = 0.14925, duration = 0.002, edges = pad) INTO burst`,
 		`DEDISPERSE burst WITH (dm = 1.23456789, edges = pad) INTO finer`, // which selects no time, and has the cut-out's
+		`EXTRACT spike WITH (from = 0.14925, duration = 0.002) INTO bits`,
+		`FFT bits INTO spectrum`,
 	} {
 		must(ann.sql.Exec(ctx, statement))
 	}
@@ -74,6 +87,7 @@ func TestOnlyReadersSeeWhatWasFoundInAPrivateRecording(t *testing.T) {
 	secrets := map[string][]string{
 		"/v1/signal?name=burst": {start, dm}, "/v1/signal?name=finer&survives=true": {start, dm}, "/v1/signal?name=found": {rejected},
 		"/v1/signal/request?name=burst": {dm}, "/v1/signals": {start, dm, rejected}, "/v1/signals?versions=true": {start, dm, rejected},
+		"/v1/signal?name=bits": {start}, "/v1/signal?name=spectrum": {start},
 		"/v1/jobs": {from, dm}, jobOf("burst"): {from, dm}, jobOf("finer"): {dm}, jobOf("found"): {rejected},
 		"SELECT * FROM signals": {start, dm}, "SELECT * FROM signals WHERE name = 'finer'": {start, dm},
 		"SELECT * FROM versions": {start, dm}, "SELECT * FROM jobs": {from, dm},

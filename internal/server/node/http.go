@@ -38,6 +38,7 @@ func (s *services) publicRoutes() {
 	s.forUsers("POST /v1/accept-loss", s.acceptLoss, "name")
 	s.forUsers("POST /v1/join", s.once(withBody(s.store.Join)), body)
 	s.forUsers("POST /v1/amend", s.once(withBody(s.store.Amend)), body)
+	s.forUsers("POST /v1/extract", withBody(s.store.Extract), body)
 	s.forUsers("POST /v1/check", fairly(priority.Check, s.checkSignal), "name")
 	s.forUsers("POST /v1/redistribute", withBody(s.store.Redistribute), body)
 	s.forUsers("POST /v1/seal", withBody(s.store.Seal), body)

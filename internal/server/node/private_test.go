@@ -80,6 +80,7 @@ var routeAudiences = map[string]struct {
 	"GET /v1/pulses":    {readers, "?name=SIGNAL", ""},
 	"GET /v1/gaps":      {readers, "?name=SIGNAL", ""},
 	"GET /v1/hold":      {readers, "?name=SIGNAL", ""},
+	"POST /v1/extract":  {readers, "", `{"input":"SIGNAL"}`},
 	"POST /v1/check":    {readers, "?name=SIGNAL", ""},
 	"POST /v1/jobs":     {readers, "", `{"op":"fft","input":"SIGNAL"}`},
 	"POST /v1/explain":  {readers, "", `{"op":"filter","input":"public","response":"SIGNAL"}`},
@@ -140,6 +141,7 @@ var tableArguments = map[string]string{"power": "('SIGNAL', 1)", "near": "('0,0'
 var statementAudiences = map[string]audience{
 	"FFT SIGNAL": readers, "IFFT SIGNAL": readers, "DEDISPERSE SIGNAL WITH (dm = 0)": readers, "EXPLAIN FFT SIGNAL": readers,
 	"FILTER public WITH (response = SIGNAL)": readers, "FFT (SELECT 'SIGNAL')": readers, "SEARCH SIGNAL WITH (dm = 0)": readers,
+	"EXTRACT SIGNAL": readers,
 
 	"ALTER SIGNAL SIGNAL SET (project = none)": owners, "ALTER SIGNAL SIGNAL SET (owner = eve)": owners,
 	"ALTER SIGNAL SIGNAL SET DISTRIBUTED BY (scan)": owners, "ALTER SIGNAL SIGNAL ACCEPT LOSS": owners, "ALTER SIGNAL private CLOSE": owners,
@@ -149,7 +151,7 @@ var statementAudiences = map[string]audience{
 }
 
 // unsuited matches what needs another kind of signal than the test has, and so can only be denied or invalid.
-var unsuited = regexp.MustCompile(`^(POST /v1/join|subints|pulses|SEARCH|IFFT|DEDISPERSE|GET /v1/pulses|POST /v1/tempo2|GET /v1/signal/request)`)
+var unsuited = regexp.MustCompile(`^(POST /v1/join|POST /v1/extract|EXTRACT|subints|pulses|SEARCH|IFFT|DEDISPERSE|GET /v1/pulses|POST /v1/tempo2|GET /v1/signal/request)`)
 
 // routesInSource returns the patterns that this package registers for users.
 func routesInSource() (patterns []string) {

@@ -59,21 +59,27 @@ func (s *submission) options() options {
 	return all
 }
 
-// submission takes what follows the input: [WITH (...)] [INTO NAME], or the other way round.
-func (p *parser) submission(op string, input term) func(params []any) submission {
-	var into term
+// withAndInto takes [WITH (...)] [INTO NAME], or the other way round. Without INTO, the name is empty.
+func (p *parser) withAndInto(model options) (set func(params []any, fields options), into term) {
 	if p.Accept("into") {
 		into = p.signalName()
 	}
-	set := p.with(new(submission).options())
+	set = p.with(model)
 	if into == nil && p.Accept("into") {
 		into = p.signalName()
 	}
+	if into == nil {
+		into = func([]any) string { return "" }
+	}
+	return set, into
+}
+
+// submission takes what follows the input.
+func (p *parser) submission(op string, input term) func(params []any) submission {
+	set, into := p.withAndInto(new(submission).options())
 	return func(params []any) (s submission) {
-		s.Op, s.Input = recipe.Op(op), input(params)
-		if set(params, s.options()); into != nil {
-			s.Into = into(params)
-		}
+		s.Op, s.Input, s.Into = recipe.Op(op), input(params), into(params)
+		set(params, s.options())
 		return s
 	}
 }

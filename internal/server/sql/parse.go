@@ -56,6 +56,8 @@ func (p *parser) statement() *Statement {
 		return p.undrop()
 	case p.Accept("join"):
 		return p.join()
+	case p.Accept("extract"):
+		return p.extract()
 	case p.Accept("cancel"):
 		return p.cancel()
 	case p.Accept("wait"):

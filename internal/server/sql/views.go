@@ -84,6 +84,8 @@ func versionsView() *view {
 			return "amend"
 		case s.IsJoin():
 			return "join"
+		case s.Extracted != nil:
+			return "extract"
 		case s.Made == nil:
 			return "ingest"
 		}

@@ -41,12 +41,12 @@ func Longest(embargoes []api.Embargo) (longest api.Access) {
 type Closure int64
 
 // Spares reports whether embargoes alone decide if a caller may read a version. In a closed cluster that is so only
-// for their own recordings, and for the results and joins that they have made since.
+// for their own recordings, and for the results, extracts and joins that they have made since.
 func (c Closure) Spares(caller api.Caller, sig api.Signal) bool {
 	if c == 0 || caller.Admin {
 		return true
 	}
-	recording := sig.Made == nil && sig.IsJoin() == sig.IsAmendment()
+	recording := !sig.IsFinding() && sig.IsJoin() == sig.IsAmendment()
 	madeSince := sig.Created.UnixMicro() > int64(c) && sig.RunBy == "" && (sig.Made == nil || sig.Maker == caller.Name)
 	return caller.Name == sig.Owner && (recording || madeSince)
 }

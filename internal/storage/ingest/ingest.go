@@ -263,6 +263,9 @@ func (in *Ingester) begin(ctx context.Context, caller api.Caller, r api.IngestRe
 		} else if err != nil {
 			return nil, err
 		}
+		if base.Extracted != nil { // a later version would not be bound by its sources
+			return nil, errs.Exists.Errorf("signal %s exists, and is an extract, which can't be appended to: choose another name", r.Name)
+		}
 		v.Continue(&base.Record)
 		if lost, err := in.replaceable(ctx, caller, base, r); err != nil {
 			return nil, err

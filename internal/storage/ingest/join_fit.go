@@ -76,12 +76,16 @@ func fitTogether(members []api.Signal) (join api.Signal, err error) {
 	return join, cmp.Or(err, checkIngest(api.IngestRequest{Name: first.Name, Source: first.Checksum, Meta: join.Meta}, maxHeaderBytes))
 }
 
+func isRecordedVoltage(s api.Signal) bool {
+	return s.Made == nil && s.Kind == signal.Voltage && s.Dedispersed == nil && !s.FromDetected()
+}
+
 // checkJoinable refuses all but a closed recording of voltages with a band.
 func checkJoinable(m api.Signal) error {
 	switch {
 	case m.Open:
 		return errs.Invalid.Errorf("%s is still being ingested: finish the ingest, or close it", m.Ref())
-	case m.Made != nil || m.Kind != signal.Voltage || m.Dedispersed != nil || m.FromDetected():
+	case !isRecordedVoltage(m):
 		return errs.Invalid.Errorf("%s has been processed, and only recorded voltages can be joined: join the recordings, and run the job on that", m.Ref())
 	case m.FreqMHz <= 0 || m.BWMHz == 0:
 		return errs.Invalid.Errorf("%s does not give its band: amend it with --freq and --bw", m.Ref())

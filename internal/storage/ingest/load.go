@@ -49,7 +49,7 @@ func CheckHead(h dump.Head, name string) error {
 		return dump.Damaged("it names other versions in place of rows of its own")
 	}
 	within := func(n int64) bool { return n >= 0 && n <= sig.Samples }
-	if sig.Samples < 1 || sig.Bins < 0 || h.Pieces < 1 || h.Pieces > maxSamples || (h.Recording == nil) == (sig.Made == nil) ||
+	if sig.Samples < 1 || sig.Bins < 0 || h.Pieces < 1 || h.Pieces > maxSamples || (h.Recording == nil) == (sig.Made == nil) || sig.Made != nil && sig.Extracted != nil ||
 		!within(int64(in.Scan)) || !within(in.Base) || in.Blocks < 0 || in.Total < 0 || in.BatchSamples < 1 || in.BatchSamples > maxSamples {
 		return dump.Damaged("its description contradicts itself")
 	}

@@ -7,6 +7,8 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -25,9 +27,17 @@ func (snap *Snapshot) Read(ctx context.Context, box signal.Box, dst []byte) erro
 	if box.Stream >= snap.Streams() {
 		signal.FillOnes(signal.As[float32](dst[:snap.BoxBytes(box)]))
 	}
+	return snap.readOwn(ctx, snap.store.Files.ReadBox, box, dst)
+}
+
+// boxReader is one of replica.Store's ways to read a box from some pieces.
+type boxReader func(context.Context, segment.Class, signal.Ref, signal.Coding, []replica.Piece, signal.Box, []byte) (int64, error)
+
+// readOwn reads a box from the version's own pieces, and follows them if they move.
+func (snap *Snapshot) readOwn(ctx context.Context, read boxReader, box signal.Box, dst []byte) error {
 	for {
 		at := snap.current.Load()
-		failure := snap.readFrom(ctx, at, box, dst)
+		failure := snap.readFrom(ctx, read, at, box, dst)
 		if failure == nil {
 			return nil
 		}
@@ -37,7 +47,7 @@ func (snap *Snapshot) Read(ctx context.Context, box signal.Box, dst []byte) erro
 	}
 }
 
-func (snap *Snapshot) readFrom(ctx context.Context, at *layout, box signal.Box, dst []byte) error {
+func (snap *Snapshot) readFrom(ctx context.Context, read boxReader, at *layout, box signal.Box, dst []byte) error {
 	var found int64
 	for pieces, err := range manifest.Chunks(at.page.During(snap.store.Opener(ctx, snap.class, at.groups), box.From, box.To), version.Chunk) {
 		if err != nil {
@@ -48,12 +58,12 @@ func (snap *Snapshot) readFrom(ctx context.Context, at *layout, box signal.Box, 
 				pieces[i] = at.groups.Anywhere(p)
 			}
 		}
-		n, err := snap.store.Files.ReadBox(ctx, snap.class, snap.Ref(), snap.Coding, pieces, box, dst)
+		n, err := read(ctx, snap.class, snap.Ref(), snap.Coding, pieces, box, dst)
 		if found += n; err != nil {
 			return err
 		}
 	}
-	if want := int64(box.Streams) * box.Len(); found != want && box.Stream < snap.Streams() {
+	if want := int64(box.Streams) * box.Clip(0, snap.Samples).Len(); found != want && box.Stream < snap.Streams() {
 		return errs.Corrupt.Errorf("the rows of %s hold %d of the %d samples asked for", snap.Ref(), found, want)
 	}
 	return nil

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
@@ -28,12 +29,23 @@ type reading struct {
 	coding signal.Coding
 	box    signal.Box
 	dst    []byte
+	// recorded is nil unless dst is to have the stored coding. It is locked for each copy, since two pieces may end in one byte.
+	recorded *sync.Mutex
 }
 
 // ReadBox fills the parts of dst that some pieces hold with a box's samples, in the plain coding, and returns
 // how many those are. A recording's gaps read as zero. The pieces must be in order of their first samples.
 func (s *Store) ReadBox(ctx context.Context, class segment.Class, ref signal.Ref, coding signal.Coding, pieces []Piece, box signal.Box, dst []byte) (found int64, err error) {
-	r := &reading{s, class, ref, coding, box, dst}
+	return (&reading{s, class, ref, coding, box, dst, nil}).read(ctx, pieces)
+}
+
+// ReadRecorded is ReadBox for a recording, in its own coding. Each row of dst starts on a byte, and the bits in a gap mean nothing.
+func (s *Store) ReadRecorded(ctx context.Context, class segment.Class, ref signal.Ref, coding signal.Coding, pieces []Piece, box signal.Box, dst []byte) (found int64, err error) {
+	return (&reading{s, class, ref, coding, box, dst, new(sync.Mutex)}).read(ctx, pieces)
+}
+
+func (r *reading) read(ctx context.Context, pieces []Piece) (found int64, err error) {
+	box := r.box
 	var whole []*Piece
 	var slivers []*sliver
 	for i := range pieces {
@@ -104,7 +116,7 @@ func (r *reading) readPiece(ctx context.Context, p *Piece, fetch fetcher) error 
 		}
 	}
 	for _, g := range p.Gaps {
-		if !g.Inherited {
+		if !g.Inherited && (r.recorded == nil || r.coding.IsPlain()) {
 			g.Clear(dst, box, r.coding.Plain().Bytes(1))
 		}
 	}
@@ -169,11 +181,20 @@ func (r *reading) decode(in arrival) {
 	for _, run := range in.runs {
 		if in.Form != 0 {
 			in.Form.Unpack(signal.As[complex64](r.place(run)), rest, run.skip, in.Piece.Len())
+		} else if r.recorded != nil {
+			r.copyRecorded(run, rest)
 		} else {
 			r.coding.Decode(signal.As[float32](r.place(run)), rest, run.skip/int64(r.coding.Bits))
 		}
 		rest = rest[run.bytes.To-run.bytes.From:]
 	}
+}
+
+func (r *reading) copyRecorded(run run, stored []byte) {
+	r.recorded.Lock()
+	defer r.recorded.Unlock()
+	n, bits := r.box.Len(), r.coding.SampleBits()
+	signal.CopyBits(r.dst[run.to/n*r.coding.Bytes(n):], run.to%n*bits, stored, run.skip, run.samples*bits)
 }
 
 // place returns where a run goes in dst.

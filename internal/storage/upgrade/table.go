@@ -52,6 +52,8 @@ var table = []Migration{
 	{Name: "charges", Catalog: (*Upgrader).chargeOwners},
 	// An earlier build would take a gap in one polarisation for a gap in both.
 	{Name: "alternate-gaps"},
+	// An earlier build would show everyone a private extract's start, and would free an append to it from its source's embargo.
+	{Name: "extracts"},
 	// This stays last. Its top pages repeat the records, which must be in today's form by then.
 	{Name: "pages", Catalog: (*Upgrader).convertWithinReach},
 }

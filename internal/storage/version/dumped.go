@@ -63,7 +63,7 @@ func (s *Store) bindDumped(ctx context.Context, v *Record, fresh string) ([]cata
 	if err := v.identify(ctx, edit, own, fresh, now); err != nil {
 		return nil, nil, err
 	}
-	if v.Made == nil {
+	if !v.IsFinding() {
 		v.Sources = nil
 		return v.bindBy(ctx, edit)
 	}
@@ -92,13 +92,13 @@ func (s *Store) bindDumped(ctx context.Context, v *Record, fresh string) ([]cata
 	return v.bindBy(ctx, edit)
 }
 
-// splitEmbargoes returns the embargo that a dump gives its own signal, which may be public, and the rest. A recording's own is its longest.
+// splitEmbargoes returns the embargo that a dump gives its own signal, which may be public, and the rest. Without sources, that is its longest.
 func (v *Record) splitEmbargoes() (own api.Embargo, inherited []api.Embargo) {
-	if v.Made == nil {
+	if !v.IsFinding() {
 		own.Access = v.Access
 	}
 	i := slices.IndexFunc(v.Embargoes, func(e api.Embargo) bool {
-		return v.Made == nil && e.Access == v.Access || v.Made != nil && e.Signal == v.ID
+		return !v.IsFinding() && e.Access == v.Access || v.IsFinding() && e.Signal == v.ID
 	})
 	if i < 0 {
 		return own, v.Embargoes

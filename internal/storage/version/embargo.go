@@ -189,7 +189,7 @@ func (s *Store) learn(ctx context.Context, reader *access.Reader, e api.Embargo)
 // denial is the error for a reader whom one of a version's embargoes keeps out.
 func denial(sig api.Signal, e api.Embargo) error {
 	what := sig.Ref().String()
-	if name := access.NameOf(e.Signal); (sig.Made != nil || sig.IsJoin()) && name != sig.Name {
+	if name := access.NameOf(e.Signal); (sig.IsFinding() || sig.IsJoin()) && name != sig.Name {
 		what += " was made from " + name + ", which"
 	}
 	switch {

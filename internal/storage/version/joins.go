@@ -125,7 +125,7 @@ func (s *Store) PublishJoin(ctx context.Context, caller api.Caller, h Head, late
 	if v.Bind(embargoes); v.IsAmendment() {
 		h.Joins++
 	}
-	detail := fmt.Sprintf("owner %s, %g MHz at %g MHz from %s", v.Owner, v.BWMHz, v.FreqMHz, v.Start)
+	detail := fmt.Sprintf("owner %s, %g MHz at %g MHz from %s", v.Owner, v.BWMHz, v.FreqMHz, v.ForOutsiders().Start)
 	ops = slices.Concat(ops, []catalog.Op{h.Put().IfRoom(), event.OfSignal(ctx, action, v.Ref(), detail)}, catalog.Outcome(ctx, v.Ref()))
 	return s.AsMover(ctx, s.toJoin(), func(w *Mover) error {
 		//guard:join-head h.Same

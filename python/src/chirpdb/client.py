@@ -37,7 +37,7 @@ from .origin import origin_of, privacy_of, removals
 from .progress import Progress, reporter
 from .signal import Signal
 from .tempo2 import with_predictor, with_predictors
-from .units import Instant, utc_text
+from .units import Instant, Quantity, given, utc_text
 
 # The cheapest call whose reply has the catalog's revision.
 _REVISION = "/v1/signals?name=_&limit=1"
@@ -223,6 +223,28 @@ class Client:
     def amend(self, signal: str | Signal, **changes: Unpack[Amendment]) -> Signal:
         """Make a new version of a recording's rows, with its band, rate, start or header put right."""
         made = self._setting("POST", "/v1/amend", amend_request(reference_to(signal), changes), request=_request_id())
+        return self[f"{made['name']}@{made['version']}"]
+
+    def extract(
+        self,
+        signal: str | Signal,
+        *,
+        from_: float | Quantity | Instant | None = None,
+        duration: float | Quantity | None = None,
+        dm: float | Quantity | None = None,
+        reference: str | float | Quantity | None = None,
+        into: str | None = None,
+    ) -> Signal:
+        """Copy a stretch's original bits into an independent recording, which is as private as its source.
+
+        The options are those of a job. With `dm`, the stretch's sweep is kept too. No sample passes through here.
+        """
+        request = given({"duration": duration, "dm": dm, "reference": reference, "into": into})
+        if request.get("duration") == 0:  # which a node would take for the default
+            raise errors.Invalid("duration is 0: give a positive number of seconds, or leave it out")
+        request["input"], request["reference"] = reference_to(signal), str(request.get("reference", ""))
+        request["from"] = None if from_ is None else utc_text(from_)
+        made = self._setting("POST", "/v1/extract", request)
         return self[f"{made['name']}@{made['version']}"]
 
     def status(self) -> dict[str, Any]:
