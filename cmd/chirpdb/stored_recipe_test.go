@@ -15,6 +15,7 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
+	"github.com/kestrel-ridge/chirpdb/client"
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/astro/dump"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
@@ -203,11 +204,13 @@ func storeMessyCluster(t *testing.T) {
 	}
 	m.play(fmt.Sprint("admin cluster start --nodes ", nodes, " --segments-per-node 2 --memory 256MiB --repair-after 6s --port ", record.Port))
 	m.playPart(beforeBackup, stripesBeforeBackup)
+	m.awaitUnaskedSeals()
 	m.play("admin catalog backup DIR/early.gz")
 	m.playPart(afterBackup, stripesAfterBackup)
 	if record.HasPrivacy {
 		m.sendBatch(m.beginIngest("lost.open"), 0)
 	}
+	m.awaitUnaskedSeals()
 	m.play("admin cluster stop")
 	m.restore("early.gz", record.HasPrivacy)
 	m.play("admin cluster start")
@@ -218,6 +221,7 @@ func storeMessyCluster(t *testing.T) {
 		m.play("ada ingest long 30:2000000")
 		m.beginLoad()
 	}
+	m.awaitUnaskedSeals()
 	record.Stored = m.survey()
 	m.play("admin catalog backup DIR/" + backupFile)
 	if record.HasPrivacy {
@@ -229,6 +233,7 @@ func storeMessyCluster(t *testing.T) {
 
 	m.play("admin cluster start")
 	record.Recovered = m.recoverAll(record.Stored)
+	record.forgetLaterSeals()
 	text, err := json.MarshalIndent(record, "", " ")
 	succeed(t, err)
 	succeed(t, os.WriteFile(recordOf(archive), append(text, '\n'), 0o600))
@@ -239,6 +244,33 @@ func storeMessyCluster(t *testing.T) {
 	plain, err := os.ReadFile(packed)
 	succeed(t, err)
 	succeed(t, os.WriteFile(archive, encoder.EncodeAll(plain, nil), 0o600))
+}
+
+// awaitUnaskedSeals lets a build that seals by default do so, or its record would catch some seal halfway.
+func (m messyCluster) awaitUnaskedSeals() {
+	if *storeWith != "" {
+		return
+	}
+	admin, err := client.Open(m.dir)
+	succeed(m.t, err)
+	defer admin.Close()
+	m.awaitProofs(admin)
+}
+
+// forgetLaterSeals leaves out those that were made during the recovery, since each run makes them at its own time.
+func (r *messyRecord) forgetLaterSeals() {
+	stored := map[api.Seal]bool{}
+	for _, versions := range []map[string]messyVersion{r.Stored.Listed, r.Stored.Trash, r.Stored.Found} {
+		for _, v := range versions {
+			stored[v.Seal] = v.Seal.Proven
+		}
+	}
+	for name, v := range r.Recovered {
+		if !stored[v.Seal] {
+			v.Seal = api.Seal{}
+			r.Recovered[name] = v
+		}
+	}
 }
 
 func (m messyCluster) playPart(always, withStripes string) {

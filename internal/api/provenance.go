@@ -9,7 +9,7 @@ import (
 )
 
 // Release is also the Python package's __version__, and names the archives of `make dist`.
-const Release = "0.5.0.dev0"
+const Release = "0.5.0"
 
 // Provenance says how a job made a version.
 type Provenance struct {

@@ -5,7 +5,7 @@
 >>> clean[:1_000_000, 0, 0]
 """
 
-__version__ = "0.5.0.dev0"
+__version__ = "0.5.0"
 
 from .client import Client, connect
 from .errors import (
