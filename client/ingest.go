@@ -56,6 +56,8 @@ type Source struct {
 	trailingGap *int64
 	// weights is as a Recording's ReadWeights.
 	weights func(dst []byte, from, to int64) error
+	// spooled is nil unless the source is a pipe's spool.
+	spooled *spoolPass
 }
 
 // rows returns how many rows a batch has.
@@ -69,7 +71,7 @@ func (s Source) rows() int {
 // withoutEndGaps returns the source as release 0.3.0.dev0 and those before it read it, and whether that differs.
 func (s Source) withoutEndGaps() (Source, bool) {
 	lead, trail, read := s.leadingGap, *cmp.Or(s.trailingGap, new(int64)), s.Read
-	s.leadingGap, s.trailingGap = 0, nil
+	s.leadingGap, s.trailingGap, s.spooled = 0, nil, nil // its batches are not those that the spool has marked
 	if s.derived.Skipped == 0 {
 		s.derived.Epoch = s.Meta.Start
 	}
@@ -129,7 +131,7 @@ type IngestOptions struct {
 	// gap between them if they start later than it ends. The signal must exist.
 	Append bool
 	// Saved is told of each batch once it is durable, in any order but one at a time.
-	Saved func(Batch)
+	Saved func(Batch) `json:"-"`
 }
 
 // Batch is samples [From, To) of a source, in every stream.
@@ -161,9 +163,11 @@ func (c *Client) Ingest(ctx context.Context, name string, source Source, o Inges
 	if o.NeverPublic || !o.PublicFrom.IsZero() {
 		r.PublicFrom = &o.PublicFrom
 	}
-	var begun api.Ingest
+	begun, err := source.spooled.rejoin(ctx, c, r)
+	if err != nil {
+		return SignalInfo{}, err
+	}
 	for begun.Version == 0 {
-		var err error
 		r.Last = new(begun.Last)
 		if begun, err = call[api.Ingest](ctx, c, brief, post("/v1/ingest", r)); err != nil {
 			if inner, has := source.withoutEndGaps(); has && !o.Append && errors.Is(err, errs.Exists) { // it may replace a lost manifest
@@ -174,6 +178,7 @@ func (c *Client) Ingest(ctx context.Context, name string, source Source, o Inges
 			return SignalInfo{}, err
 		}
 	}
+	source.spooled.begun(begun)
 	in, err := c.compare(ctx, begun, source, o)
 	// Several scans with lost rows may be like a source that has no start time. A stream can't be read again for the next.
 	for errors.Is(err, errs.Exists) && begun.Closed && source.Meta.Start == (Time{}) && source.Meta.Samples > 0 {
@@ -201,7 +206,13 @@ func (c *Client) Ingest(ctx context.Context, name string, source Source, o Inges
 	if err != nil {
 		return SignalInfo{}, fmt.Errorf("%s is left open with the batches saved so far (%s): %w", begun.Ref, remedy, err)
 	}
-	return call[SignalInfo](ctx, c, lasting, post("/v1/ingest/close", api.CloseIngest{Ref: begun.Ref, Samples: samples}))
+	source.spooled.sent(samples)
+	return c.closeWith(ctx, begun.Ref, samples)
+}
+
+// closeWith ends an ingest whose batches are all saved.
+func (c *Client) closeWith(ctx context.Context, ref Ref, samples int64) (SignalInfo, error) {
+	return call[SignalInfo](ctx, c, lasting, post("/v1/ingest/close", api.CloseIngest{Ref: ref, Samples: samples}))
 }
 
 // compare takes up an ingest that has begun. It checks the source against what is stored, and restores what is lost.
@@ -270,6 +281,9 @@ func (in *ingest) compareStored(outer context.Context) error {
 	for _, stored := range in.Stored {
 		if ctx.Err() != nil {
 			break
+		}
+		if stored.From < in.source.spooled.first() {
+			continue
 		}
 		group.Go(func() error {
 			b, err := in.read(stored.From, stored.To-stored.From)
@@ -423,7 +437,8 @@ func inTurn(route []int, batches int64) iter.Seq[int64] {
 }
 
 func (in *ingest) sendInOrder(ctx context.Context, group *errgroup.Group) (length int64, err error) {
-	for index := int64(0); length == index*in.BatchSamples && ctx.Err() == nil; index++ {
+	length = in.source.spooled.first()
+	for index := length / in.BatchSamples; length == index*in.BatchSamples && ctx.Err() == nil; index++ {
 		b, err := in.read(length, in.BatchSamples)
 		if err != nil {
 			return 0, err
@@ -433,7 +448,8 @@ func (in *ingest) sendInOrder(ctx context.Context, group *errgroup.Group) (lengt
 			break
 		}
 		length += b.Samples
-		group.Go(func() error { return in.put(ctx, b) })
+		done := in.source.spooled.sending()
+		group.Go(func() error { return done(in.put(ctx, b)) })
 	}
 	return length, ctx.Err()
 }
@@ -481,7 +497,7 @@ func (in *ingest) put(ctx context.Context, b batch) error {
 }
 
 func (in *ingest) tell(b batch, earlier bool) {
-	if in.saved != nil {
+	if in.source.spooled.saved(b.from); in.saved != nil {
 		in.mu.Lock()
 		defer in.mu.Unlock()
 		earlier = earlier || in.Intact

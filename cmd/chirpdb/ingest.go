@@ -21,30 +21,37 @@ func init() { root.AddCommand(ingestCommand()) }
 func ingestCommand() *cobra.Command {
 	var overrides client.Overrides
 	var options client.IngestOptions
-	var cmd *cobra.Command
-	cmd = &cobra.Command{
+	var pipe client.Pipe
+	cmd := &cobra.Command{
 		Use:   "ingest NAME FILE...",
 		Short: "Store a recording as a signal",
 		Long: `Store the files of one observation, given in any order, as a signal.
 They may be PSRDADA, GUPPI RAW, VDIF or NumPy; - reads standard input.
 An interrupted ingest resumes when the same command is run again. That also
-restores any of its rows that the cluster has lost.`,
+restores any of its rows that the cluster has lost.
+
+A pipe is read into a spool on this machine, where its bytes wait until the
+cluster has saved them. If the command is stopped, send the rest with
+chirpdb ingest NAME - </dev/null`,
 		Args: cobra.MinimumNArgs(2),
-		RunE: connected(func(ctx context.Context, c *client.Client, args []string) error {
-			if err := signal.CheckName(args[0]); err != nil {
-				return err
-			}
-			if forgotName(args) && !options.Append {
-				return errs.Invalid.Errorf("%s is a file, but the first argument is the signal's name, so its samples would be left out: put a NAME before the files", args[0])
-			}
-			recording, err := client.OpenRecording(args[1:], overrides)
-			if err != nil {
-				return err
-			}
-			defer recording.Close()
+		RunE: func(cmd *cobra.Command, args []string) error {
+			name := args[0]
 			options.NeverPublic = cmd.Flags().Changed("public-from") && options.PublicFrom.IsZero()
-			return ingest(ctx, c, args[0], recording, options)
-		}),
+			var err error
+			if pipe.File, err = openPipe(args[1:]); err != nil {
+				return err
+			} else if pipe.File == nil {
+				return connected(func(ctx context.Context, c *client.Client, args []string) error {
+					return ingestFiles(ctx, c, args, overrides, options)
+				})(cmd, args)
+			}
+			defer pipe.File.Close()
+			pipe.Credentials, pipe.Connect, pipe.Overrides, pipe.Note = global.cluster, connect, overrides, printNote
+			return showIngest(name, 0, options, func(o client.IngestOptions) (client.SignalInfo, []string, error) {
+				info, err := pipe.Ingest(cmd.Context(), name, o)
+				return info, nil, err
+			})
+		},
 	}
 	overrides.Flags(cmd.Flags())
 	cmd.Flags().Var(headerFlag(&overrides.Header), "header", "set header `keys`, as in SOURCE=B1937+21,TELESCOPE=GBT")
@@ -53,8 +60,47 @@ restores any of its rows that the cluster has lost.`,
 	dateFlag(cmd.Flags(), &options.PublicFrom)
 	cmd.Flags().StringVar(&options.Owner, "owner", "", "store it as this `user`'s; only an administrator may")
 	cmd.Flags().BoolVar(&options.Append, "append", false, "make a new version, with these samples after the latest one's, and a gap if they start later")
+	cmd.Flags().StringVar(&pipe.SpoolDir, "spool", "", "the `directory` where a pipe's bytes wait (default ~/.local/state/chirpdb/spool)")
+	cmd.Flags().Var((*sizeFlag)(&pipe.SpoolBytes), "spool-size", "how many of them may wait (default: half of that disk's free room)")
 	return cmd
 }
+
+// openPipe returns the one input if it can't be read twice, and otherwise nil.
+func openPipe(paths []string) (*os.File, error) {
+	if len(paths) > 1 {
+		return nil, nil
+	}
+	if paths[0] == "-" {
+		if info, err := os.Stdin.Stat(); err == nil && info.Mode().IsRegular() && info.Size() > 0 {
+			return nil, nil
+		}
+		return os.Stdin, nil
+	}
+	if info, _ := os.Stat(paths[0]); info == nil || info.Mode().IsRegular() || info.IsDir() {
+		return nil, nil
+	}
+	return os.Open(paths[0])
+}
+
+func ingestFiles(ctx context.Context, c *client.Client, args []string, overrides client.Overrides, options client.IngestOptions) error {
+	if err := signal.CheckName(args[0]); err != nil {
+		return err
+	}
+	if forgotName(args) && !options.Append {
+		return errs.Invalid.Errorf("%s is a file, but the first argument is the signal's name, so its samples would be left out: put a NAME before the files", args[0])
+	}
+	recording, err := client.OpenRecording(args[1:], overrides)
+	if err != nil {
+		return err
+	}
+	defer recording.Close()
+	return showIngest(args[0], recording.Meta.Samples, options, func(o client.IngestOptions) (client.SignalInfo, []string, error) {
+		info, err := c.Ingest(ctx, args[0], client.FromRecording(recording), o)
+		return info, recording.Notes(), err
+	})
+}
+
+func printNote(note string) { fmt.Fprintln(os.Stderr, "note:", note) }
 
 // forgotName reports whether the arguments look like those of `ingest *.dada`.
 func forgotName(args []string) bool {
@@ -65,7 +111,8 @@ func forgotName(args []string) bool {
 	return !slices.ContainsFunc(args[1:], func(path string) bool { return filepath.Base(path) == args[0] })
 }
 
-func ingest(ctx context.Context, c *client.Client, name string, recording *client.Recording, options client.IngestOptions) error {
+// showIngest runs an ingest of some samples, or 0 if they are not known, and prints its progress, its notes and its result.
+func showIngest(name string, samples int64, options client.IngestOptions, run func(client.IngestOptions) (client.SignalInfo, []string, error)) error {
 	began := time.Now()
 	bar := newProgress("ingest " + name)
 	var saved, sent int64
@@ -75,12 +122,12 @@ func ingest(ctx context.Context, c *client.Client, name string, recording *clien
 			sent += b.To - b.From
 		}
 		healed = healed || b.Again
-		bar.Set(saved, recording.Meta.Samples)
+		bar.Set(saved, samples)
 	}
-	info, err := c.Ingest(ctx, name, client.FromRecording(recording), options)
+	info, notes, err := run(options)
 	bar.Close()
-	for _, note := range recording.Notes() {
-		fmt.Fprintln(os.Stderr, "note:", note)
+	for _, note := range notes {
+		printNote(note)
 	}
 	if err != nil {
 		return err

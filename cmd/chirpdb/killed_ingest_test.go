@@ -24,16 +24,10 @@ import (
 
 // tapBatches returns a cluster directory in which node 0 is a proxy. That never delivers batch 1, and reports each other that is acknowledged.
 func (s *site) tapBatches(acknowledged chan<- api.Batch) (dir string) {
-	t := s.t
-	credential, err := config.OpenCredential(s.Dir)
-	succeed(t, err)
-	node, err := config.OpenNode(s.NodeDir(0))
-	succeed(t, err)
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	succeed(t, err)
-	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "https", Host: credential.Nodes[0]})
-	proxy.Transport = &http.Transport{TLSClientConfig: credential.Identity.Client(trust.AnyNode), DisableKeepAlives: true}
-	proxy.ErrorLog = log.New(io.Discard, "", 0) // the kill breaks off calls
+	return s.tap(func(proxy http.Handler) http.Handler { return withoutBatch1(proxy, acknowledged) })
+}
+
+func withoutBatch1(proxy http.Handler, acknowledged chan<- api.Batch) http.Handler {
 	routes := http.NewServeMux()
 	routes.Handle("/", proxy)
 	routes.HandleFunc("POST /v1/ingest/batch", func(w http.ResponseWriter, r *http.Request) {
@@ -51,7 +45,22 @@ func (s *site) tapBatches(acknowledged chan<- api.Batch) (dir string) {
 		w.WriteHeader(reply.Code)
 		_, _ = reply.Body.WriteTo(w) // the command may have been killed
 	})
-	go rpc.Serve(t.Context(), listener, node.Identity, routes) //nolint:errcheck // the command would fail
+	return routes
+}
+
+// tap returns a cluster directory in which node 0 is a handler that is put before a proxy of it.
+func (s *site) tap(before func(proxy http.Handler) http.Handler) (dir string) {
+	t := s.t
+	credential, err := config.OpenCredential(s.Dir)
+	succeed(t, err)
+	node, err := config.OpenNode(s.NodeDir(0))
+	succeed(t, err)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	succeed(t, err)
+	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "https", Host: credential.Nodes[0]})
+	proxy.Transport = &http.Transport{TLSClientConfig: credential.Identity.Client(trust.AnyNode), DisableKeepAlives: true}
+	proxy.ErrorLog = log.New(io.Discard, "", 0)                       // the kill breaks off calls
+	go rpc.Serve(t.Context(), listener, node.Identity, before(proxy)) //nolint:errcheck // the command would fail
 
 	dir, credential.Nodes[0] = t.TempDir(), listener.Addr().String()
 	succeed(t, os.CopyFS(dir, os.DirFS(credential.Dir)))

@@ -32,6 +32,15 @@ class LocalCluster:
         return self.run("cluster", "status")["nodes"][node]["pid"]
 
 
+@pytest.fixture(scope="session", autouse=True)
+def spools(tmp_path_factory):
+    """No pipe is spooled in the user's home."""
+    state = tmp_path_factory.mktemp("state")
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("XDG_STATE_HOME", str(state))
+        yield state / "chirpdb" / "spool"
+
+
 @pytest.fixture(scope="session")
 def new_cluster(tmp_path_factory):
     def started():

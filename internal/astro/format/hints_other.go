@@ -4,6 +4,4 @@ package format
 
 import "os"
 
-func widenPipe(*os.File) {}
-
 func startWriteback(*os.File, int64, int64) {}

@@ -23,6 +23,7 @@ type input struct {
 	modified int64
 
 	pipe     bool
+	stream   Stream // a pipe's bytes
 	ended    bool
 	pages    []*memory.Buffer // a pipe's bytes, after those of the pages released
 	released int64
@@ -31,8 +32,8 @@ type input struct {
 const pageBytes = 1 << 20
 
 func pipeInput(name string, file *os.File) *input {
-	widenPipe(file)
-	return &input{name: name, file: file, pipe: true}
+	disk.WidenPipe(file)
+	return &input{name: name, file: file, pipe: true, stream: func(p []byte, _ int64) (int, error) { return disk.PipeReader(file).Read(p) }}
 }
 
 func openInput(path string) (*input, error) {
@@ -79,7 +80,7 @@ func (in *input) reach(end int64) (int64, error) {
 		if in.size == (in.released+int64(len(in.pages)))*pageBytes {
 			in.pages = append(in.pages, memory.Get(pageBytes))
 		}
-		n, err := disk.PipeReader(in.file).Read(in.pages[len(in.pages)-1].Bytes[in.size%pageBytes:])
+		n, err := in.stream(in.pages[len(in.pages)-1].Bytes[in.size%pageBytes:], in.size)
 		in.size += int64(n)
 		if in.ended = errors.Is(err, io.EOF); err != nil && !in.ended {
 			return 0, err
@@ -97,7 +98,9 @@ func (in *input) release(offset int64) {
 }
 
 func (in *input) close() error {
-	in.release(math.MaxInt64)
+	if in.release(math.MaxInt64); in.file == nil {
+		return nil
+	}
 	return in.file.Close()
 }
 

@@ -44,6 +44,7 @@ type Recording struct {
 	overrides Overrides
 	samples   sampleReader
 	next      int64 // the sample that a pipe has reached
+	head      int64 // as in a Mark
 
 	mu    sync.Mutex
 	notes []string
@@ -56,6 +57,10 @@ type sampleReader interface {
 	reach(to int64) (int64, error)
 	// fill writes every byte of a batch that lies within reach.
 	fill(b *batch) error
+	// mark adds to m what the reader has learnt of a pipe since it was opened, and still needs for the last batch and those after it.
+	mark(m *Mark)
+	// resume gives that to a reader which has just been opened, and whose pipe has skipped to m.From.
+	resume(m Mark) error
 }
 
 // Open reads the headers of one observation's files, given in any order. The
@@ -83,6 +88,10 @@ func (r *Recording) open(paths []string) error {
 			return in.errorf("a pipe must be the only input; add further data with --append")
 		}
 	}
+	return r.readHeaders()
+}
+
+func (r *Recording) readHeaders() error {
 	first := r.inputs[0]
 	format, err := identify(first)
 	if err != nil {

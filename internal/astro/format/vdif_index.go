@@ -30,6 +30,7 @@ type vdifChunk struct {
 	// reached is the latest stamp in this chunk or an earlier one, and pending
 	// the earliest in this or a later one. Both rise, so they can be searched.
 	reached, pending stamp
+	before           stamp  // on a pipe, of the valid frame that lies before it
 	held             []byte // the bytes themselves and their margin, if they came on a pipe
 
 	head, tail stamp       // of the valid frames that lie first and last, or noStamp
@@ -201,7 +202,7 @@ func (v *vdifReader) scanPipe() error {
 		v.finishScan()
 		return nil
 	}
-	c := vdifChunk{input: in, spacing: v.pipeSpacing, size: min(int64(len(data)), v.chunkBytes()), held: data}
+	c := vdifChunk{input: in, spacing: v.pipeSpacing, offset: v.scanned, size: min(int64(len(data)), v.chunkBytes()), held: data}
 	v.scanned += c.size
 	in.release(v.scanned)
 	if err := v.scan(&c); err != nil {
@@ -220,7 +221,8 @@ func (v *vdifReader) addUnjudged(after stamp) {
 	if c == nil {
 		return
 	}
-	v.judgeLone(c, v.tail, after, func() []stamp { return nil })
+	c.before = v.tail
+	v.judgeLone(c, c.before, after, func() []stamp { return nil })
 	if v.unjudged, v.tail = nil, c.tail; c.empty() {
 		return
 	}

@@ -21,18 +21,35 @@ func PipeReader(file *os.File) io.Reader { return pipeReader{file} }
 type pipeReader struct{ file *os.File }
 
 func (r pipeReader) Read(p []byte) (int, error) {
-	raw, err := r.file.SyscallConn()
-	for ready := 0; err == nil && ready <= 0; {
-		var pollErr error
-		err = raw.Control(func(fd uintptr) {
-			ready, pollErr = unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, pollMillis) //nolint:gosec // A descriptor is small.
-		})
-		if !errors.Is(pollErr, unix.EINTR) {
-			err = cmp.Or(err, pollErr)
+	for {
+		if ready, err := Readable(r.file); err != nil {
+			return 0, err
+		} else if ready {
+			return r.file.Read(p)
 		}
 	}
-	if err != nil {
-		return 0, &os.PathError{Op: "read", Path: r.file.Name(), Err: err}
+}
+
+// Readable waits a moment for a file to have some bytes or to end, and reports whether it did.
+func Readable(file *os.File) (bool, error) {
+	var ready int
+	err := control(file, func(fd int) (err error) {
+		ready, err = unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, pollMillis) //nolint:gosec // A descriptor is small.
+		return err
+	})
+	if err != nil && !errors.Is(err, unix.EINTR) {
+		return false, &os.PathError{Op: "read", Path: file.Name(), Err: err}
 	}
-	return r.file.Read(p)
+	return ready > 0, nil
+}
+
+// control calls use with a file's descriptor, which stays open meanwhile.
+func control(file *os.File, use func(fd int) error) error {
+	raw, err := file.SyscallConn()
+	if err != nil {
+		return err
+	}
+	var failure error
+	err = raw.Control(func(fd uintptr) { failure = use(int(fd)) }) //nolint:gosec // A descriptor is small.
+	return cmp.Or(err, failure)
 }

@@ -54,6 +54,9 @@ var build = sync.OnceValues(func() (string, error) {
 		return "", err
 	}
 	defer lock.Close()
+	if err := os.Setenv("XDG_STATE_HOME", filepath.Join(dir, "state")); err != nil { // so that no pipe is spooled in the user's home
+		return "", err
+	}
 	program := filepath.Join(dir, "chirpdb")
 	cmd := exec.Command("go", "build", "-buildvcs=false", "-ldflags=-s -w", "-o", program, "./cmd/chirpdb")
 	cmd.Dir = root
