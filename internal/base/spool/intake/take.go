@@ -15,6 +15,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 )
 
 const (
@@ -67,7 +68,7 @@ func Take(pipe *os.File, root string, size int64, record []byte, note func(strin
 
 func (t *taker) notef(format string, args ...any) {
 	if last, ok := t.noted[format]; !ok || time.Since(last) >= noteInterval {
-		t.noted[format] = time.Now()
+		t.noted[format] = monotonic.Now()
 		t.note(fmt.Sprintf(format, args...))
 	}
 }
