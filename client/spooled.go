@@ -169,7 +169,6 @@ func (p *spoolPass) rejoin(ctx context.Context, c *Client, r api.IngestRequest) 
 	if p == nil || p.Ref.Version == 0 && p.start == 0 {
 		return api.Ingest{}, nil
 	}
-	//guard:spool-opens-nothing new(int64(-1))
 	r.Last = new(int64(-1)) // which is never right, so nothing is opened
 	begun, err := call[api.Ingest](ctx, c, brief, post("/v1/ingest", r))
 	if err == nil && (begun.Version == 0 || p.Ref.Version != 0 && begun.Ref != p.Ref) {
@@ -210,7 +209,6 @@ func (p *spoolPass) saved(from int64) {
 	}
 	p.mu.Lock()
 	p.batches[slices.IndexFunc(p.batches, func(b markedBatch) bool { return b.from == from })].saved = true
-	//guard:spool-acknowledged p.batches[0].saved => true
 	for ; len(p.batches) > 0 && p.batches[0].saved; p.batches = p.batches[1:] {
 		if p.batches[0].marked {
 			p.Mark = p.batches[0].mark

@@ -33,7 +33,6 @@ func storedSpool(t *testing.T, record string) *spooled {
 	return s
 }
 
-//proves:spool-acknowledged
 func TestASpoolIsTrimmedOnlyAsFarAsNoBatchIsMissing(t *testing.T) {
 	p := &spoolPass{spooled: storedSpool(t, `{"format":1}`)}
 	for from := range int64(4) {

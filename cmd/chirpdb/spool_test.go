@@ -206,7 +206,6 @@ func TestASpoolThatHasBeenTrimmedIsResumedAfterAKill(t *testing.T) {
 	r.wantSpools(0)
 }
 
-//proves:spool-opens-nothing
 func TestASpool(t *testing.T) {
 	newRecorder := recorders(t, "1200000") // more than a pipe holds
 	run := func(name string, test func(r recorder)) {

@@ -1,0 +1,32 @@
+# A recorder's spool
+
+A pipe was read only as fast as the cluster took it. An outage blocked the recorder, after two minutes the command quit with up to 256 MiB in memory,
+and a scan that began in an outage stored nothing.
+
+| Design | Verdict |
+|---|---|
+| Keep the raw pipe until the version closes. | Resuming is trivial, but a calm scan fills the disk, and a long one deadlocks. Not built. |
+| Spool parsed batches. | Needs no change to the readers. But a kill loses what the reader holds (a batch, 8 MiB of VDIF, two GUPPI blocks), a fault of format needs a second, raw spool, and the client must know the batch size before any node answers. Not built. |
+| Spool raw bytes, delete what is acknowledged, and resume the reader in mid-stream. | Taken. Each format has a small mark (`format/mark.go`). `splice` moves the bytes, so after a kill each is in the pipe or the spool. |
+
+The same path serves a retry and a rerun: open the pipe's first bytes, skip to the mark, and send the mark's own batch again, so that the cluster checks the place.
+A resumed ingest asks with `last = -1`, which can open nothing, so a dropped version stays dropped. Nodes needed no change.
+
+## Measured
+
+512 MiB of DADA through `cat`, with three nodes of f4416be1, the command and `cat` on three cores of a busy machine, alternately:
+
+| | Wall, s | The pipeline's processor time, s |
+|---|---|---|
+| Before | 1.53, 1.23, 1.25, 1.33, 1.44 | 1.02 to 1.15 |
+| With the spool | 1.25, 1.45, 1.19, 1.23, 1.30 | 1.23 to 1.31 |
+
+The added time is the kernel's, for the page cache. A spool on a disk of 24 MiB allows one batch at a time, and 191 MiB took 1.5 s. With that disk full, through memory, it took 0.7 s.
+
+25 pipes were killed at random, and so was each first rerun. Every version had the checksum of exactly the bytes that had left its pipe.
+
+## Left out
+
+- Knowing a pipe that is played again from its start. It would take over the old spool's version, and two spools would then share one source. It is refused and kept instead.
+- Checksums in the spool. They need the bytes in user memory, which gives up the atomic move.
+- Syncing the parts while the command runs. A calm pipe's bytes are deleted before they reach the disk.
