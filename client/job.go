@@ -47,6 +47,7 @@ func finite(r JobRequest) error {
 
 // Submit queues a job, which then outlives the client. A request without a key
 // is given a random one, so that repeating the call cannot make two jobs.
+// With IfStale, a job that is returned as Current is not to be waited for.
 func (c *Client) Submit(ctx context.Context, r JobRequest) (Job, error) {
 	r, err := c.prepare(ctx, r)
 	if err != nil {
@@ -86,7 +87,7 @@ func (c *Client) Wait(ctx context.Context, id string, progress func(Job)) (Job, 
 // Run is Submit and then Wait.
 func (c *Client) Run(ctx context.Context, r JobRequest, progress func(Job)) (Job, error) {
 	job, err := c.Submit(ctx, r)
-	if err != nil {
+	if err != nil || job.Current {
 		return job, err
 	}
 	return c.Wait(ctx, job.ID, progress)

@@ -44,6 +44,9 @@ func jobCommand() *cobra.Command {
 
 // await shows a job's progress until it ends. It fails unless the job commits.
 func await(ctx context.Context, c *client.Client, job client.Job) (client.Job, error) {
+	if job.Current {
+		return job, nil
+	}
 	bar := newProgress(fmt.Sprintf("%s %s", job.Request.Op, job.Request.Input))
 	defer bar.Close()
 	last, err := c.Wait(ctx, job.ID, func(j client.Job) { bar.Set(int64(j.TasksDone), int64(j.Tasks)) })
@@ -57,6 +60,12 @@ func await(ctx context.Context, c *client.Client, job client.Job) (client.Job, e
 }
 
 func summarise(w io.Writer, j client.Job) {
+	if j.Current {
+		for _, r := range j.Results {
+			fmt.Fprintf(w, "%s@%d is current\n", r.Signal, r.Version)
+		}
+		return
+	}
 	if j.State != api.Done {
 		fmt.Fprintf(w, "job %s (%s %s, by %s): %s, %d of %d tasks done\n", j.ID, j.Request.Op, j.Request.Input, j.User, j.State, j.TasksDone, j.Tasks)
 		if j.TasksSaved > 0 && !j.State.Ended() {

@@ -34,13 +34,13 @@ func init() {
 			case (wait || cancel) && len(jobs) == 0 && !filter.Active:
 				return errs.NotFound.Errorf("%s has no jobs with the label %q", filter.User, filter.Label)
 			case wait:
-				return awaitAll(ctx, c, jobs, nil)
+				return awaitAll(ctx, c, api.SetOf(jobs), nil)
 			case cancel:
 				if jobs, err = cancelAll(ctx, c, filter, jobs); err != nil {
 					return err
 				}
 			}
-			return reportJobs(jobs)
+			return reportJobs(api.SetOf(jobs))
 		}),
 	}
 	f := cmd.Flags()
@@ -73,14 +73,15 @@ func cancelAll(ctx context.Context, c *client.Client, filter client.JobFilter, j
 }
 
 // awaitAll waits for jobs of one label, and lists them. It fails if any did, or if others were refused.
-func awaitAll(ctx context.Context, c *client.Client, jobs []client.Job, refused client.Failures) error {
+func awaitAll(ctx context.Context, c *client.Client, set api.JobList, refused client.Failures) error {
+	jobs := set.Jobs
 	bar, failures := newProgress(fmt.Sprintf("%d jobs", len(jobs))), slices.Clone(refused)
 	defer bar.Close()
 	for i, job := range jobs {
 		if !job.State.Ended() {
 			var err error
 			if jobs[i], err = c.Wait(ctx, job.ID, nil); jobs[i].State == "" {
-				return fmt.Errorf("stopped waiting (%w), but the jobs go on: %s", err, seeLabel(job))
+				return fmt.Errorf("stopped waiting (%w), but the jobs go on: %s", err, seeLabel(job.Request.Label))
 			}
 		}
 		if err := jobs[i].Err(); err != nil {
@@ -89,17 +90,22 @@ func awaitAll(ctx context.Context, c *client.Client, jobs []client.Job, refused 
 		bar.Set(int64(i+1), int64(len(jobs)))
 	}
 	bar.Close()
-	return cmp.Or(reportJobs(jobs), failures.Of(len(jobs)+len(refused)))
+	return cmp.Or(reportJobs(set), failures.Of(len(jobs)+len(refused)))
 }
 
-func seeLabel(job client.Job) string {
-	return fmt.Sprintf("see `chirpdb jobs --label %s`, with --wait or --cancel", job.Request.Label)
+func seeLabel(label string) string {
+	return fmt.Sprintf("see `chirpdb jobs --label %s`, with --wait or --cancel", label)
 }
 
-func reportJobs(jobs []client.Job) error {
-	return report(api.JobList{Jobs: append([]client.Job{}, jobs...)}, func(w io.Writer) {
+func reportJobs(set api.JobList) error {
+	return report(set, func(w io.Writer) {
+		if len(set.Current) > 0 {
+			if fmt.Fprintln(w, countText(len(set.Current), "result is current", "results are current")); len(set.Jobs) == 0 {
+				return
+			}
+		}
 		fmt.Fprintln(w, "JOB\tUSER\tSUBMITTED\tSTATE\tTASKS\tSECONDS\tWHAT\tDM\tOUTPUT\tINTO\tLABEL")
-		for _, j := range jobs {
+		for _, j := range set.Jobs {
 			dm, into := cmp.Or(j.Request.DMText(), "-"), j.Signal
 			if dms := j.Request.DMs; len(dms) > 3 {
 				dm = fmt.Sprintf("%g,...,%g", dms[0], dms[len(dms)-1])

@@ -1,12 +1,9 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"io"
-	"os"
-	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -15,7 +12,6 @@ import (
 	"github.com/kestrel-ridge/chirpdb/client"
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
-	"github.com/kestrel-ridge/chirpdb/internal/dsp/polyco"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 )
 
@@ -43,7 +39,10 @@ func transformCommand(op recipe.Op, use, short string) *cobra.Command {
 	cmd.Long = short + `.
 
 Several NAMEs make a job each, and so does every recording that conditions such as --source find.
-These jobs share a --label, and their submission waits whenever the queue is full.`
+These jobs share a --label, and their submission waits whenever the queue is full.
+
+With --if-stale the same line can be run again and again, as from a crontab. In --par, --predictor, --polyco
+and --into, {source} stands for each input's SOURCE.`
 	cmd.SetUsageFunc(showJobUsage)
 	f := cmd.Flags()
 	for _, o := range s.Options() {
@@ -159,20 +158,18 @@ func (f zeroFlag) Set(text string) error {
 	return err
 }
 
-func (s *submission) run(ctx context.Context, c *client.Client, args []string) (err error) {
-	for _, o := range s.Options() {
-		for _, field := range s.Fields(o) {
-			if text, _ := field.(*string); o.As == api.AsFile && *text != "" {
-				if *text, err = readOptionFile(*text); err != nil {
-					return err
-				}
-			}
-		}
+func (s *submission) run(ctx context.Context, c *client.Client, args []string) error {
+	files, err := readOptionFiles(s.JobRequest)
+	if err != nil {
+		return err
 	}
 	if len(args) != 1 {
-		return s.runAll(ctx, c, args)
+		return s.runAll(ctx, c, args, files)
 	}
-	if s.Input = args[0]; s.explain {
+	if s.JobRequest, err = files.requestFor(ctx, c, s.JobRequest, args[0]); err != nil {
+		return err
+	}
+	if s.explain {
 		explanation, err := c.Explain(ctx, s.JobRequest)
 		if err != nil {
 			return err
@@ -195,46 +192,4 @@ func (s *submission) run(ctx context.Context, c *client.Client, args []string) (
 			listBrightest(ctx, w, c, job)
 		}
 	})
-}
-
-// runAll makes a job of each name or, if there are none, of each recording that is found.
-func (s *submission) runAll(ctx context.Context, c *client.Client, names []string) error {
-	if len(names) == 0 {
-		s.find.Kind = api.Recording
-		found, err := listAll(ctx, c, s.find)
-		if err != nil || len(found) == 0 {
-			return cmp.Or(err, errs.NotFound.Errorf("no recording meets these conditions: try them with `chirpdb list`"))
-		}
-		for _, recording := range found {
-			names = append(names, recording.Name)
-		}
-	}
-	requests := slices.Repeat([]client.JobRequest{s.JobRequest}, len(names))
-	for i, name := range names {
-		requests[i].Input = name
-	}
-	bar := newProgress("waiting for room in the queue")
-	jobs, refused, err := c.SubmitAll(ctx, requests, func(submitted int) { bar.Set(int64(submitted), int64(len(names))) })
-	switch bar.Close(); {
-	case len(jobs) == 0:
-		return cmp.Or(err, refused.Of(len(names)))
-	case err != nil:
-		return fmt.Errorf("stopped after submitting %d of %d jobs (%w): %s", len(jobs), len(names), err, seeLabel(jobs[0]))
-	case s.detach:
-		return cmp.Or(report(api.JobList{Jobs: jobs}, func(w io.Writer) { fmt.Fprintln(w, jobs[0].Request.Label) }), refused.Of(len(names)))
-	}
-	return awaitAll(ctx, c, jobs, refused)
-}
-
-func readOptionFile(path string) (string, error) {
-	f, err := os.Open(path)
-	if err != nil {
-		return "", err
-	}
-	defer f.Close()
-	text, err := io.ReadAll(io.LimitReader(f, polyco.MaxBytes+1))
-	if err == nil && (len(text) == 0 || len(text) > polyco.MaxBytes) {
-		err = errs.Invalid.Errorf("%s is empty or over %s: give a file for just this observation", path, sizeText(polyco.MaxBytes))
-	}
-	return string(text), err
 }

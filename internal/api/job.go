@@ -20,7 +20,7 @@ type JobRequest struct {
 	// InputSamples takes the beginning that SoFar once found, whether or not the ingest has closed since.
 	InputSamples int64 `json:"input_samples,omitempty"`
 
-	Into      string  `json:"into,omitempty" help:"the [signal] to add the result to, where {} stands for the input's name (default: named after the input, the job and you)"`
+	Into      string  `json:"into,omitempty" help:"the [signal] to add the result to, where {} stands for the input's name and {source} for its SOURCE (default: named after the input, the job and you)"`
 	Keep      float64 `json:"keep_seconds,omitempty" option:"keep" as:"duration" help:"drop the result after this long, such as 12h or 7d (default: never)"`
 	Placement string  `json:"placement,omitempty" help:"[where] to compute: auto (the default), stay, spread, cache or rebalance"`
 	Method    string  `json:"method,omitempty" help:"[how] to compute: auto (the default), subbands or transpose"`
@@ -29,6 +29,8 @@ type JobRequest struct {
 	Checkpoint float64 `json:"checkpoint,omitempty" help:"save a long job's progress about every so many [seconds] (default 30); giving it rules out a transpose"`
 	// Key makes a submission safe to repeat: one user's key names one job.
 	Key string `json:"key,omitempty" help:"submitting the same [key] twice makes one job"`
+	// IfStale takes the place of Key.
+	IfStale bool `json:"if_stale,omitempty" help:"submit only if no stored result has this version of the input and this request, and no such job is under way"`
 	// Label names a set of one user's jobs, and stays with their results.
 	Label string `json:"label,omitempty" help:"a [name] by which to wait for, cancel and drop jobs together"`
 	// SecondCopy forces the result's second copy to be sent or computed. It is for benchmarks.
@@ -60,6 +62,10 @@ type Job struct {
 	Error     *errs.Error `json:"failure,omitempty"`
 	// CancelledLate says that it had ended when it was cancelled, which still stops a submission that it is part of. Lists leave it out.
 	CancelledLate bool `json:"cancelled_late,omitempty"`
+	// Current and UnderWay are set only in the reply to a request with IfStale that made no job. The first says that Results were stored already.
+	// ID is then that of the job that made the first, which may no longer be on record. The second says that this job is an earlier submission's.
+	Current  bool `json:"current,omitempty"`
+	UnderWay bool `json:"under_way,omitempty"`
 	// PrivateTo is the project of its inputs when it was submitted. Others get it ForOutsiders, which sets Withheld.
 	PrivateTo string `json:"private_to,omitempty"`
 	Withheld  bool   `json:"withheld,omitempty"`
@@ -173,4 +179,6 @@ type JobFilter struct {
 // JobList is some jobs, the newest first.
 type JobList struct {
 	Jobs []Job `json:"jobs"`
+	// Current has the results for which a set with IfStale needed no job.
+	Current []signal.Ref `json:"current,omitempty"`
 }

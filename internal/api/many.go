@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 )
 
@@ -34,7 +35,7 @@ func together(requests []JobRequest) error {
 	numbers := map[string]map[[sha256.Size]byte]int{} // of each distinct request, by KEY/INPUT
 	for i := range requests {
 		r := &requests[i]
-		if r.Into != "" && !strings.Contains(r.Into, InputName) {
+		if r.Into != "" && !strings.Contains(r.Into, InputName) && !strings.Contains(r.Into, SourceName) {
 			if other, taken := inputOf[r.Into]; taken {
 				return errs.Invalid.Errorf("the results of %s and %s would both be called %s: put %s in that name to stand for the input's", other, r.Input, r.Into, InputName)
 			}
@@ -77,7 +78,7 @@ type Queue struct {
 
 // SubmitAll submits requests as one set, in order, and waits whenever the queue is full. One that is
 // refused is noted in refused, and the others go on. It stops with an error if the cluster
-// can't be reached, or if it finds one of its jobs cancelled.
+// can't be reached, or if it finds one of its jobs cancelled. Among the jobs are any that are Current or UnderWay.
 func (q Queue) SubmitAll(ctx context.Context, requests []JobRequest) (jobs []Job, refused Failures, _ error) {
 	requests = slices.Clone(requests)
 	if err := together(requests); err != nil {
@@ -97,7 +98,7 @@ func (q Queue) SubmitAll(ctx context.Context, requests []JobRequest) (jobs []Job
 		}
 		// The check follows the submission, so either it sees a cancellation or the canceller's last look sees the job.
 		if stop := q.checkOldest(ctx, &unfinished); stop != nil {
-			if err == nil && errors.Is(stop, errs.Cancelled) {
+			if err == nil && job.IsOwn() && errors.Is(stop, errs.Cancelled) {
 				if job, err = q.Cancel(ctx, job.ID); err == nil {
 					jobs[len(jobs)-1] = job
 				}
@@ -109,7 +110,7 @@ func (q Queue) SubmitAll(ctx context.Context, requests []JobRequest) (jobs []Job
 		}
 		switch {
 		case err == nil:
-			if !job.WasCancelled() { // or else it is an earlier submission's, found by its key
+			if job.IsOwn() && !job.WasCancelled() { // or else it is an earlier submission's, found by its key
 				unfinished = append(unfinished, job.ID)
 			}
 		case ctx.Err() != nil || errors.Is(err, errs.Unavailable):
@@ -129,6 +130,32 @@ func (q Queue) SubmitAll(ctx context.Context, requests []JobRequest) (jobs []Job
 		requests = requests[1:]
 	}
 	return jobs, refused, nil
+}
+
+// IsOwn is false for a job that only stands for the one which a request with IfStale did not need. Cancelling that request leaves it alone.
+func (j Job) IsOwn() bool { return !j.Current && !j.UnderWay }
+
+// SetOf returns the list of a set that has been submitted.
+func SetOf(jobs []Job) JobList {
+	set := JobList{Jobs: []Job{}}
+	for _, job := range jobs {
+		if !job.Current {
+			set.Jobs = append(set.Jobs, job)
+			continue
+		}
+		for _, result := range job.Results {
+			set.Current = append(set.Current, signal.Ref{Name: result.Signal, Version: result.Version})
+		}
+	}
+	return set
+}
+
+// Label returns the label of a set's own jobs or, if it has none, of the first that was under way.
+func (l JobList) Label() string {
+	if len(l.Jobs) == 0 {
+		return ""
+	}
+	return l.Jobs[max(0, slices.IndexFunc(l.Jobs, Job.IsOwn))].Request.Label
 }
 
 // WasCancelled reports whether anyone has cancelled the job, in time or not.

@@ -10,6 +10,6 @@ type Tempo2Request struct {
 	Finer []polyco.Attempt `json:"finer,omitempty"`
 	// SpinHz turns the seconds by which tempo2 says that its fit is out into turns.
 	SpinHz float64 `json:"spin_hz"`
-	// Predictor is that of the job which the request repeats, by its key. If it is set, tempo2 need not run.
+	// Predictor is that of the job which the request repeats, by its key, or with IfStale of the result that it asks for again. If it is set, tempo2 need not run.
 	Predictor string `json:"predictor,omitempty"`
 }

@@ -46,6 +46,37 @@ func ParseEphemeris(text string) (Ephemeris, error) {
 	return e, nil
 }
 
+// Pulsar returns the pulsar's name, or "".
+func (e Ephemeris) Pulsar() string { return cmp.Or(e["PSRJ"], e["PSR"], e["PSRB"]) }
+
+// SameEphemeris reports whether two par files differ in no more than their comments, their layout, and lines that give no phase.
+// If either is for another program than tempo2, every line counts that is not a comment.
+func SameEphemeris(a, b string) bool {
+	if a == b || SameModel(a, b) {
+		return true
+	}
+	_, errA := Understand(a)
+	_, errB := Understand(b)
+	return errA != nil && errB != nil && slices.Equal(withoutComments(a), withoutComments(b))
+}
+
+func withoutComments(par string) (lines []string) {
+	for line := range strings.Lines(par) {
+		line, _, _ = strings.Cut(line, "#")
+		if words := strings.Fields(line); len(words) > 0 && !isComment(words[0]) {
+			lines = append(lines, strings.Join(words, " "))
+		}
+	}
+	return lines
+}
+
+// Revises reports whether two par files are different ephemerides of one pulsar.
+func Revises(a, b string) bool {
+	e, errA := ParseEphemeris(a)
+	f, errB := ParseEphemeris(b)
+	return errA == nil && errB == nil && e.Pulsar() == f.Pulsar() && !SameEphemeris(a, b)
+}
+
 // RM returns the rotation measure, or 0.
 func (e Ephemeris) RM() float64 {
 	if rm := floatOf(e["RM"]); !math.IsInf(rm, 0) {

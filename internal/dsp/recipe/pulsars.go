@@ -207,14 +207,29 @@ func (r *Recipe) Name(i int, into, input, user string, veil Veil) string {
 		pulsar := "p" + strconv.FormatFloat(args.Period, 'f', -1, 64)
 		if d.Fold.blocks != nil {
 			ephemeris, _ := polyco.ParseEphemeris(args.Par) // nil if there is none
-			pulsar = cmp.Or(ephemeris["PSRJ"], ephemeris["PSR"], ephemeris["PSRB"], d.Fold.blocks[0].Pulsar)
+			pulsar = cmp.Or(ephemeris.Pulsar(), d.Fold.blocks[0].Pulsar)
 		}
-		if r.pulsars != nil && into != "" && !strings.Contains(into, PulsarName) {
-			into += "." + veil.cover("p", pulsar)
-		} else if r.pulsars != nil {
-			input += "." + veil.cover("p", pulsar)
-		}
-		into = strings.ReplaceAll(into, PulsarName, pulsar)
+		into, input = withPulsar(into, input, pulsar, r.pulsars != nil, veil)
 	}
 	return Target(into, input, args, trial, user, veil)
+}
+
+// withPulsar returns what Target takes, for a pulsar that is folded alone or among several.
+func withPulsar(into, input, pulsar string, several bool, veil Veil) (string, string) {
+	if several && into != "" && !strings.Contains(into, PulsarName) {
+		into += "." + veil.cover("p", pulsar)
+	} else if several {
+		input += "." + veil.cover("p", pulsar)
+	}
+	return strings.ReplaceAll(into, PulsarName, pulsar), input
+}
+
+// ProfileNames guesses Name for a fold by one ephemeris, before it has a predictor: if it is its job's only one, and if it is not.
+func (a Args) ProfileNames(into, input, user string, veil Veil) (names []string) {
+	ephemeris, _ := polyco.ParseEphemeris(a.Par) // nil if there is none
+	for _, several := range []bool{false, true} {
+		into, input := withPulsar(into, input, ephemeris.Pulsar(), several, veil)
+		names = append(names, Target(into, input, a.Canonical(), 0, user, veil))
+	}
+	return slices.Compact(names)
 }

@@ -13,6 +13,14 @@ import (
 // Tempo2Request says what a client must ask of tempo2, for a job that folds by an ephemeris.
 // A repeat of a job gets that job's predictor, since its input may have grown or gone.
 func (s *Service) Tempo2Request(ctx context.Context, caller api.Caller, request api.JobRequest) (api.Tempo2Request, error) {
+	if request.IfStale {
+		needed, err := s.tempo2Runs(ctx, caller, request)
+		if err == nil {
+			request.Par = needed.Par
+			needed.Predictor = s.storedPredictor(ctx, caller, request)
+		}
+		return needed, err
+	}
 	var err error
 	if request.Key, err = s.presentKey(ctx, caller, request); err != nil {
 		return api.Tempo2Request{}, err

@@ -36,6 +36,7 @@ const (
 	latePrefix     = "job/late/"     // ID: it was cancelled after it had ended
 	keyPrefix      = "job/key/"      // user/key: ID
 	usesPrefix     = "job/uses/"     // NAME@VERSION: uses
+	turnPrefix     = "job/turn/"     // BUCKET: see turnKey
 )
 
 func submitKey(user, key string) string { return keyPrefix + url.PathEscape(user) + "/" + key }

@@ -42,14 +42,20 @@ func (s *Service) Explain(ctx context.Context, caller api.Caller, request api.Jo
 	return d.explanation, nil
 }
 
-// Submit queues a job. If the caller has used its key before, it returns that job.
+// Submit queues a job. If the caller has used its key before, it returns that job. With IfStale it may return one that is Current or UnderWay.
 func (s *Service) Submit(ctx context.Context, caller api.Caller, request api.JobRequest) (job api.Job, err error) {
+	if request.IfStale { // it is safe to repeat as it is, and a key would forbid a second try
+		request.Key = ""
+	}
 	if request.Key, err = s.presentKey(ctx, caller, request); err != nil {
 		return api.Job{}, err
 	}
 	for range maxRaces {
 		var d *draft
 		if d, err = s.draft(ctx, caller, request, toQueue); err == nil {
+			if d.standIn != nil {
+				return *d.standIn, nil
+			}
 			if err = s.enqueue(ctx, d); err == nil {
 				if d.fillCache != nil {
 					go d.fillCache()
@@ -76,6 +82,9 @@ type draft struct {
 	fillCache   func() // nil unless it has opened one
 	earlyNodes  []int  // see early.go
 	keyIsNew    catalog.Cond
+	// These are set only with IfStale: see current.go. A draft with a standIn has not been priced, and is not to be queued.
+	standIn *api.Job
+	turn    catalog.Cond
 }
 
 // draft returns a job as it would enter the catalog: running, if the admitter has started it.
@@ -110,25 +119,20 @@ func (s *Service) draft(ctx context.Context, caller api.Caller, request api.JobR
 			return nil, err
 		}
 	}
-	var embargoes []api.Embargo
-	for _, input := range problem.Inputs {
-		d.Refs = append(d.Refs, signal.Ref{Name: input.Name, Version: input.Version})
-		d.Inputs = append(d.Inputs, input.Handle())
-		d.Signals, embargoes = append(d.Signals, input.IDs...), append(embargoes, input.Embargoes...)
+	veil, err := s.noteInputs(ctx, d.record, problem.Inputs)
+	if err != nil {
+		return nil, err
 	}
-	d.PrivateTo = access.PrivateTo(embargoes, now)
-	d.InputSamples = d.Inputs[0].Samples
-	var veil recipe.Veil
-	if d.PrivateTo != "" { // names are public
-		if veil, err = user.Veil(ctx, s.Catalog, d.Signals); err != nil {
-			return nil, err
-		}
-	}
-	if err := d.nameResults(problem.Recipe, veil); err != nil {
+	if err := d.nameResults(problem, veil); err != nil {
 		return nil, err
 	}
 	if err := d.checkDescriptions(problem); err != nil {
 		return nil, err
+	}
+	if request.IfStale && why == toQueue {
+		if err := s.findCurrent(ctx, d, problem); err != nil || d.standIn != nil {
+			return d, err
+		}
 	}
 	// The job is priced while these are checked, and offered only if they pass.
 	reads, checking := errgroup.WithContext(ctx)
@@ -230,10 +234,31 @@ func takeSoFar(ctx context.Context, request api.JobRequest, inputs []*read.Snaps
 	return nil
 }
 
-func (r *record) nameResults(rec *recipe.Recipe, veil recipe.Veil) error {
+// noteInputs enters a job's inputs in its record, and returns the veil for its results' names.
+func (s *Service) noteInputs(ctx context.Context, r *record, inputs []*read.Snapshot) (recipe.Veil, error) {
+	var embargoes []api.Embargo
+	for _, input := range inputs {
+		r.Refs = append(r.Refs, signal.Ref{Name: input.Name, Version: input.Version})
+		r.Inputs = append(r.Inputs, input.Handle())
+		r.Signals, embargoes = append(r.Signals, input.IDs...), append(embargoes, input.Embargoes...)
+	}
+	r.PrivateTo = access.PrivateTo(embargoes, r.Submitted)
+	r.InputSamples = r.Inputs[0].Samples
+	if r.PrivateTo == "" {
+		return nil, nil
+	}
+	return user.Veil(ctx, s.Catalog, r.Signals) // names are public
+}
+
+func (r *record) nameResults(problem *worker.Problem, veil recipe.Veil) error {
+	rec := problem.Recipe
+	into, err := api.ExpandInto(r.Request.Into, &problem.Inputs[0].Signal)
+	if err != nil {
+		return err
+	}
 	for _, i := range rec.OrderGiven() {
 		result := &rec.Results[i]
-		name := rec.Name(i, strings.ReplaceAll(r.Request.Into, api.InputName, r.Refs[0].Name), r.Refs[0].Name, r.User, veil)
+		name := rec.Name(i, into, r.Refs[0].Name, r.User, veil)
 		if err := signal.CheckName(name); err != nil {
 			return errs.Invalid.Errorf("the result needs another name, given with --into: %w", err)
 		}
@@ -263,6 +288,10 @@ func (s *Service) enqueue(ctx context.Context, d *draft) error {
 		key := submitKey(d.User, d.Request.Key)
 		//guard:submit-key-new catalog.Cond{Key: key}
 		conds, ops = append(conds, catalog.Cond{Key: key}, d.keyIsNew), append(ops, catalog.Put(key, []byte(d.ID)))
+	}
+	if d.Request.IfStale {
+		//guard:submit-if-stale-alone d.turn
+		conds, ops = append(conds, d.turn), append(ops, catalog.Put(d.turn.Key, nil))
 	}
 	s.joinEarly(d.record, d.earlyNodes)
 	rev, err := s.Catalog.Commit(ctx, conds, ops...)

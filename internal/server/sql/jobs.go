@@ -92,7 +92,12 @@ type result struct {
 
 var resultColumns = columns[result]{
 	text("job", func(r result) string { return r.ID }),
-	text("state", func(r result) string { return string(r.State) }),
+	text("state", func(r result) string {
+		if r.Current {
+			return "current"
+		}
+		return string(r.State)
+	}),
 	text("signal", func(r result) string { return r.Signal }),
 	integer("version", func(r result) int64 { return r.Version }).unless(func(r result) bool { return r.Version == 0 }),
 	integer("samples", func(r result) int64 { return r.Samples }),
@@ -142,8 +147,12 @@ func (s *Session) submit(ctx context.Context, request api.JobRequest) (api.Job, 
 // goes away, the job goes on.
 func (s *Session) runJob(ctx context.Context, request submission) (api.Job, error) {
 	job, err := s.submit(ctx, request.JobRequest)
-	if err != nil || request.detach && cancellation(ctx) == nil {
+	if err != nil || job.Current || request.detach && cancellation(ctx) == nil {
 		return job, err
+	}
+	if job.UnderWay { // it is not this statement's to cancel
+		s.client.Notify(pg.Success, fmt.Sprintf("job %s was under way already", job.ID))
+		return s.await(ctx, job.ID)
 	}
 	s.client.Notify(pg.Success, fmt.Sprintf("job %s submitted", job.ID))
 	ended, err := s.await(ctx, job.ID)
@@ -251,6 +260,9 @@ func (p *parser) explain() *Statement {
 		}
 		lines := explanation.Motions()
 		if request.detach = false; analyze {
+			if request.IfStale {
+				return errs.Invalid.Errorf("EXPLAIN ANALYZE must run its job: leave out if_stale")
+			}
 			job, err := p.runJob(ctx, request)
 			if err != nil {
 				return err

@@ -164,10 +164,20 @@ func (s *Session) runJobs(ctx context.Context, requests []api.JobRequest, detach
 		}
 		told = submitted
 	}}.SubmitAll(ctx, requests)
+	set := api.SetOf(jobs)
+	if jobs = set.Jobs; len(set.Current) > 0 {
+		s.client.Notify(pg.Success, fmt.Sprintf("%d results are current", len(set.Current)))
+	}
 	if len(jobs) == 0 {
 		return nil, cmp.Or(err, refused.Of(len(requests)))
 	}
-	s.client.Notify(pg.Success, fmt.Sprintf("%d jobs submitted, with the label '%s'", len(jobs), jobs[0].Request.Label))
+	label, own := set.Label(), slices.DeleteFunc(slices.Clone(jobs), func(job api.Job) bool { return !job.IsOwn() })
+	if len(own) < len(jobs) {
+		s.client.Notify(pg.Success, fmt.Sprintf("%d jobs were under way already", len(jobs)-len(own)))
+	}
+	if len(own) > 0 {
+		s.client.Notify(pg.Success, fmt.Sprintf("%d jobs submitted, with the label '%s'", len(own), label))
+	}
 	if err == nil && detach {
 		err = refused.Of(len(requests))
 	} else if err == nil {
@@ -180,7 +190,7 @@ func (s *Session) runJobs(ctx context.Context, requests []api.JobRequest, detach
 		}
 		lasting, stop := context.WithTimeout(context.WithoutCancel(ctx), tidyLimit)
 		defer stop()
-		if err = s.cancelAll(lasting, jobs); err != nil {
+		if err = s.cancelAll(lasting, own); err != nil {
 			return nil, pg.InDoubt.Errorf("some jobs may be going on, since cancelling them failed (%v): look in the view queue", err)
 		}
 		return nil, cmp.Or(doubt, cause)
@@ -188,7 +198,7 @@ func (s *Session) runJobs(ctx context.Context, requests []api.JobRequest, detach
 	if !slices.ContainsFunc(jobs, func(job api.Job) bool { return !job.State.Ended() }) {
 		return jobs, err
 	}
-	return jobs, doubted(ctx, err, fmt.Sprintf("the jobs with the label '%s' may go on: look in the view jobs", jobs[0].Request.Label))
+	return jobs, doubted(ctx, err, fmt.Sprintf("the jobs with the label '%s' may go on: look in the view jobs", label))
 }
 
 // awaitAll replaces each job with how it ended. It fails if any did, or if others were refused.

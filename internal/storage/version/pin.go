@@ -3,6 +3,7 @@ package version
 import (
 	"context"
 	"crypto/rand"
+	"strings"
 	"sync"
 	"time"
 
@@ -75,6 +76,19 @@ func (s *Store) Pinned(ctx context.Context, ref signal.Ref) (bool, error) {
 // PinnedFor reports whether any node has a version open for a user.
 func (s *Store) PinnedFor(ctx context.Context, user string, ref signal.Ref) (bool, error) {
 	return s.anyPin(ctx, pinsOf(ref)+user+" ")
+}
+
+// Holders lists those that Hold a version, other than readers.
+func (s *Store) Holders(ctx context.Context, ref signal.Ref) (holders []string, _ error) {
+	for pin, err := range s.Catalog.All(ctx, pinsOf(ref), catalog.ListOptions{KeysOnly: true}) {
+		if err != nil {
+			return nil, err
+		}
+		if holder := strings.TrimPrefix(pin.Key, pinsOf(ref)); !strings.Contains(holder, " ") {
+			holders = append(holders, holder)
+		}
+	}
+	return holders, nil
 }
 
 func (s *Store) anyPin(ctx context.Context, prefix string) (bool, error) {

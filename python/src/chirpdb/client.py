@@ -32,10 +32,11 @@ from .ingest import (
 )
 from .job import WAIT_SECONDS, DMs, Job, JobOptions, Op, job_path, job_request, reference_to, seconds_of
 from .lazy import dedispersion_in
-from .many import Jobs, submit_all
+from .many import Jobs, requests_for, submit_all
 from .origin import origin_of, privacy_of, removals
 from .progress import Progress, reporter
 from .signal import Signal
+from .source import for_source
 from .tempo2 import with_predictor, with_predictors
 from .units import Instant, Quantity, given, utc_text
 
@@ -456,7 +457,7 @@ class Client:
         **options: Unpack[JobOptions],
     ) -> Job:
         """Queue a job, and return without waiting for it."""
-        return self._submit(job_request(op, signal, dm, response, options))
+        return self._submit(job_request(op, signal, dm, response, for_source(options, signal, self._describe)))
 
     def submit_all(
         self,
@@ -474,9 +475,9 @@ class Client:
         """
         if isinstance(signals, str | Signal):
             raise TypeError("give a list of signals, or use submit for one")
-        requests = [job_request(op, signal, dm, response, options) for signal in signals]
+        made = requests_for(signals, options, lambda one, own: job_request(op, one, dm, response, own), self._describe)
         with reporter(f"submit {op}", progress) as report:
-            return submit_all(partial(with_predictors, self._cluster), self._submit, requests, report)
+            return submit_all(partial(with_predictors, self._cluster), self._submit, *made, report)
 
     def remake(self, result: str | Signal, *, progress: Progress = None) -> Job:
         """Run the job that made a result again, for a new version, and wait for the commit."""
@@ -497,6 +498,7 @@ class Client:
         **options: Unpack[JobOptions],
     ) -> dict[str, Any]:
         """Return the plans for a job, their prices and why one would be chosen, without running it."""
+        options = for_source(options, signal, self._describe)
         request = with_predictor(self._cluster, job_request(op, signal, dm, response, options))
         return dict(self._cluster.call("POST", "/v1/explain", request))
 

@@ -30,12 +30,15 @@ File = str | os.PathLike[str]
 
 # The options that say which pulsar to fold.
 FOLDING = ("period", "polyco", "predictor", "par", "pulsar")
+# Those that take a file.
+FILES = ("polyco", "predictor", "par")
 
 
 class JobOptions(TypedDict, total=False):
     """The options of the commands, under the same names."""
 
     into: str
+    """{} stands for the input's name. {source} stands for its SOURCE, as in a path for polyco, predictor or par."""
     so_far: bool
     """Take an open ingest's unbroken beginning. `Job.info["input_samples"]` says how much that was."""
     edges: Literal["trim", "pad", "wrap"]
@@ -96,6 +99,8 @@ class JobOptions(TypedDict, total=False):
     """Seconds between the saves of a long job's progress."""
     key: str
     """Submitting the same key again gives the first job, and makes no second version."""
+    if_stale: bool
+    """Submit only if no stored result has this input version and this request, and no such job is under way."""
     label: str
     """A name by which to wait for, cancel and drop jobs together."""
     keep: float | str | timedelta | Quantity
@@ -134,7 +139,7 @@ def _pulsars_in(options: dict[str, Any]) -> list[dict[str, Any]]:
             raise errors.Invalid(f"{name} is an empty list: give an item for each pulsar")
         pulsars += ({} for _ in range(len(values) - len(pulsars)))
         for pulsar, value in zip(pulsars, values, strict=False):
-            pulsar[name] = _text_of(value) if name in ("polyco", "predictor", "par") else value
+            pulsar[name] = _text_of(value) if name in FILES else value
     return pulsars
 
 
@@ -214,13 +219,20 @@ class Job:
     def ended(self) -> bool:
         return self.state not in ("queued", "running")
 
+    @property
+    def current(self) -> bool:
+        """Whether `if_stale` found the results stored, and submitted nothing. The job is then done, and names them."""
+        return bool(self.info.get("current"))
+
     def refresh(self) -> Self:
-        self.info = self._cluster.call("GET", job_path(self.id))
+        if not self.current:  # or else the job that made the results may no longer be on record
+            self.info = self._cluster.call("GET", job_path(self.id))
         return self
 
     def cancel(self) -> Self:
         """Stop the job, unless it has ended."""
-        self.info = self._cluster.call("DELETE", job_path(self.id))
+        if not self.current:
+            self.info = self._cluster.call("DELETE", job_path(self.id))
         return self
 
     def wait(self, progress: Progress = None) -> Self:

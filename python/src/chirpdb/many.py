@@ -7,9 +7,10 @@ from collections.abc import Callable, Iterable, Sequence
 from typing import Any, Self
 
 from . import errors
-from .job import Job
+from .job import FILES, Job, JobOptions, reference_to
 from .progress import Progress, Report, reporter
 from .signal import Signal
+from .source import SOURCE, for_source
 
 # How many failures an error lists.
 LISTED = 5
@@ -27,6 +28,8 @@ class Jobs(list[Job]):
         """By which `Client.jobs` finds them again, and `Client.drop_label` removes their results."""
         self.refused: list[tuple[str, errors.Error]] = []
         """The inputs for which no job could be submitted, and why."""
+        self.current: list[Job] = []
+        """For each input that `if_stale` found to need no job, one that names the results. They are not in the list."""
 
     def wait(self, progress: Progress = None) -> Self:
         """Return once all are done. If any was refused, failed or was cancelled, raise when the rest have ended."""
@@ -76,17 +79,44 @@ def _raise_any(failures: list[tuple[str, errors.Error]], jobs: int) -> None:
         raise type(failures[0][1])(f"{len(failures)} of {jobs} jobs did not succeed:{lines}")
 
 
+def requests_for(
+    signals: Iterable[str | Signal],
+    options: JobOptions,
+    request: Callable[[str | Signal, JobOptions], dict[str, Any]],
+    describe: Callable[[str], dict[str, Any]],
+) -> tuple[list[dict[str, Any]], list[tuple[str, errors.Error]]]:
+    """Return each signal's request, and the signals that have no file of their own to make one from."""
+    requests: list[dict[str, Any]] = []
+    refused: list[tuple[str, errors.Error]] = []
+    for signal in signals:
+        try:
+            own = for_source(options, signal, describe)
+        except (errors.Invalid, errors.NotFound) as error:
+            refused.append((reference_to(signal), error))
+            continue
+        try:
+            requests.append(request(signal, own))
+        except OSError as error:
+            if not any(SOURCE in str(options.get(name)) for name in FILES):
+                raise
+            kind = errors.NotFound if isinstance(error, FileNotFoundError) else errors.Invalid
+            refused.append((reference_to(signal), kind(str(error))))
+    return requests, refused
+
+
 def submit_all(
     prepare: Callable[[list[dict[str, Any]]], Iterable[dict[str, Any]]],
     submit: Callable[[dict[str, Any]], Job],
     requests: Sequence[dict[str, Any]],
+    refused: list[tuple[str, errors.Error]],
     report: Report,
 ) -> Jobs:
-    """Submit requests that differ only in their inputs, waiting whenever the queue is full."""
+    """Submit requests that differ only in their inputs and their files, waiting whenever the queue is full."""
     shared = requests[0] if requests else {}
-    if len(requests) > 1 and "{}" not in shared.get("into", "{}"):
+    if len(requests) > 1 and not any(mark in shared.get("into", "{}") for mark in ("{}", SOURCE)):
         raise errors.Invalid(f"every result would be called {shared['into']}: put {{}} in it for the input's name")
     jobs = Jobs(label=shared.get("label") or shared.get("key") or secrets.token_hex(4))
+    jobs.refused = refused
     unfinished: deque[Job] = deque()
     keyed = [r | {"label": jobs.label, "key": r.get("key") and f"{r['key']}/{r['input']}"} for r in requests]
     try:
@@ -97,8 +127,8 @@ def submit_all(
         error.add_note(f"the {len(jobs)} jobs submitted go on: use jobs(label={jobs.label!r}).wait() or .cancel()")
         raise
     report(len(requests), len(requests))
-    if not jobs:
-        _raise_any(jobs.refused, len(requests))
+    if not jobs and not jobs.current:
+        _raise_any(jobs.refused, len(jobs.refused))
     return jobs
 
 
@@ -107,7 +137,7 @@ def _submit_one(
 ) -> None:
     while True:
         try:
-            jobs.append(job := submit(request))
+            job = submit(request)
         except errors.Unavailable:
             raise
         except errors.Error as error:
@@ -117,6 +147,9 @@ def _submit_one(
             time.sleep(error.retry_after)
             _check_oldest(unfinished)  # a short job could end before it was cancelled
             continue
+        (jobs.current if job.current else jobs).append(job)
+        if job.current or job.info.get("under_way"):  # it is not this submission's to cancel
+            return _check_oldest(unfinished)
         # The check follows the submission, so either it sees a cancellation or the canceller's last look sees the job.
         try:
             _check_oldest(unfinished)
