@@ -165,3 +165,28 @@ func TestEachDistinctRequestOfOneInputHasItsOwnKey(t *testing.T) {
 		}
 	}
 }
+
+func TestACancelledSetLeavesAloneTheJobsThatItFound(t *testing.T) {
+	replies := map[string]Job{
+		"current": {ID: "forgotten", State: Done, Current: true, Results: []JobResult{{Signal: "out", Version: 3}}},
+		"own":     {ID: "own", Request: JobRequest{Label: "ours"}},
+		"found":   {ID: "found", UnderWay: true, Request: JobRequest{Label: "theirs"}},
+	}
+	submitted := 0
+	jobs, _, err := Queue{
+		Submit: func(_ context.Context, r JobRequest) (Job, error) { submitted++; return replies[r.Input], nil },
+		Get: func(_ context.Context, id string) (Job, error) {
+			if id != "own" {
+				t.Errorf("the set follows job %s", id)
+			}
+			return Job{ID: id, State: map[bool]JobState{false: Running, true: Cancelled}[submitted == 4]}, nil
+		},
+		Cancel: func(_ context.Context, id string) (Job, error) {
+			t.Errorf("job %s is cancelled", id)
+			return Job{}, nil
+		},
+	}.SubmitAll(t.Context(), []JobRequest{{Input: "current"}, {Input: "found"}, {Input: "own"}, {Input: "found"}, {Input: "own"}})
+	if set := SetOf(jobs); !errors.Is(err, errs.Cancelled) || len(set.Jobs) != 3 || len(set.Current) != 1 || set.Current[0].String() != "out@3" || set.Label() != "ours" {
+		t.Errorf("the set is %+v: %v", set, err)
+	}
+}

@@ -4,6 +4,7 @@ import os
 import shutil
 import subprocess
 
+import numpy as np
 import pytest
 from conftest import BINARY
 
@@ -99,3 +100,35 @@ def test_a_join_and_a_loaded_result_are_current_in_sql(db, name, scan, tmp_path,
     db.load(tmp_path / "result.dump")
     db.drop(f"{name}.{A}")
     assert [(row["signal"], row["version"]) for row in db.sql(each)] == [(f"{name}.{A}", 2)]
+
+
+def test_a_copy_has_each_version_of_an_appended_recording(db, name, scan, tmp_path, monkeypatch):
+    monkeypatch.setenv("CHIRPDB_COMMAND", str(BINARY))
+    first = scan("a", A)
+    second = db.ingest(first.name, np.ones(100, np.complex64), append=True, start="2020-06-01T09:00:00.02Z")
+
+    def copy():
+        done = db.dump_all(tmp_path / "{}.dump", prefix=f"{name}.a", kind="recording", if_stale=True)
+        return [os.path.basename(dump["file"]) for dump in done["dumps"]], done["current"]
+
+    assert (copy(), copy()) == (([f"{first.ref}.dump", f"{second.ref}.dump"], 0), ([], 2))
+    assert db.load(tmp_path / f"{second.ref}.dump", f"{name}.back").info["checksum"] == second.info["checksum"]
+
+
+def test_a_profiles_snr_is_that_of_its_figure_and_near_psrstats(db, name, tmp_path, monkeypatch):
+    monkeypatch.setenv("CHIRPDB_COMMAND", str(BINARY))
+    random, rate = np.random.default_rng(1), 1_000_000
+    gain = np.sqrt(1 + 0.3 * (np.arange(rate) % 10_000 // 500 == 5))
+    samples = (random.standard_normal((rate, 2)) @ [1, 1j] * gain).astype(np.complex64)
+    header = {"SOURCE": A, "TELESCOPE": "pks", "RA": "09:00:30", "DEC": "-45:00:30"}
+    db.ingest(name, samples, freq_mhz=1400, bw_mhz=1, start="2020-06-01T09:00:00Z", header=header)
+    folded = db.dedisperse(name, 0, output="profile", period=0.01, bins=512, channels=4, subint=0.1).result
+    [row] = db.sql(f"SELECT snr, phase, width FROM signals, profile(name) WHERE name = '{folded.name}'")
+    assert row == pytest.approx({"snr": 0.3 * (0.05 * rate) ** 0.5, "phase": 0.275, "width": 0.05}, rel=0.15)
+    assert db.plot(folded, tmp_path / "profile.png")["caption"].startswith(f"S/N {row['snr']:.1f} ")
+    with pytest.raises(chirpdb.Invalid, match="no folded turn"):
+        db.sql(f"SELECT snr FROM profile('{name}')")
+    if shutil.which("psrstat"):
+        db.export(folded, archive := tmp_path / "profile.ar")
+        theirs = subprocess.check_output(["psrstat", "-jFTp", "-Qq", "-c", "snr=pdmp,snr", archive], text=True)
+        assert row["snr"] == pytest.approx(float(theirs), rel=0.15)

@@ -3,7 +3,6 @@ package plot
 import (
 	"context"
 	"fmt"
-	"math"
 	"slices"
 
 	"gonum.org/v1/plot/vg"
@@ -76,8 +75,8 @@ func Profile(ctx context.Context, s Signal) (*Figure, error) {
 	first, count := pulse.window(even, !s.Unzoomed)
 	cut := func(values []float64) []float64 { return turned(values, first, count) }
 	turns := func(bins float64) float64 { return bins / float64(pulse.bins) }
-	if pulse.snr >= significant {
-		f.Caption = fmt.Sprintf("S/N %.1f at phase %.4g, %.2g of a turn wide; %s", pulse.snr, math.Mod(turns(pulse.middle()), 1), turns(float64(pulse.count)), f.Caption)
+	if p := pulse.strength(); p.Seen {
+		f.Caption = fmt.Sprintf("S/N %.1f at phase %.4g, %.2g of a turn wide; %s", p.SNR, p.Phase, p.Width, f.Caption)
 	} else if pulse.snr > 0 {
 		f.Caption = fmt.Sprintf("No pulse (S/N %.1f); %s", pulse.snr, f.Caption)
 	}

@@ -19,11 +19,12 @@ func newCells(rows, columns int) (c cells) {
 	return c
 }
 
+// add takes cells with as many columns, or with those of several turns.
 func (c cells) add(o cells) {
-	for r := range c.power {
-		for i := range c.power[r] {
-			c.power[r][i] += o.power[r][i]
-			c.weights[r][i] += o.weights[r][i]
+	for r, row := range c.power {
+		for i := range o.power[r] {
+			row[i%len(row)] += o.power[r][i]
+			c.weights[r][i%len(row)] += o.weights[r][i]
 		}
 	}
 }

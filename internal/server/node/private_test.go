@@ -131,7 +131,7 @@ var routeAudiences = map[string]struct {
 var tableAudiences = map[string]audience{
 	"signals": users, "versions": users, "trash": users, "skew": users, "segments": users, "nodes": users, "jobs": users, "queue": users,
 	"quotas": users, "projects": users, "usage": users, "events": users, "columns": users, "rebalance": users, "headers": users, "near": users,
-	"signal_rows": readers, "samples": readers, "stats": readers, "power": readers, "gaps": readers, "subints": readers, "pulses": readers,
+	"signal_rows": readers, "samples": readers, "stats": readers, "power": readers, "gaps": readers, "subints": readers, "pulses": readers, "profile": readers,
 	"lost_and_found": admins,
 }
 
@@ -151,7 +151,7 @@ var statementAudiences = map[string]audience{
 }
 
 // unsuited matches what needs another kind of signal than the test has, and so can only be denied or invalid.
-var unsuited = regexp.MustCompile(`^(POST /v1/join|POST /v1/extract|EXTRACT|subints|pulses|SEARCH|IFFT|DEDISPERSE|GET /v1/pulses|POST /v1/tempo2|GET /v1/signal/request)`)
+var unsuited = regexp.MustCompile(`^(POST /v1/join|POST /v1/extract|EXTRACT|subints|pulses|profile|SEARCH|IFFT|DEDISPERSE|GET /v1/pulses|POST /v1/tempo2|GET /v1/signal/request)`)
 
 // routesInSource returns the patterns that this package registers for users.
 func routesInSource() (patterns []string) {

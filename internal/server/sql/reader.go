@@ -56,7 +56,7 @@ func views() []*view {
 	return []*view{
 		signalsView(), versionsView(), headersView(), trashView(), skewView(), segmentsView(), nodesView(), jobsView(), queueView(), quotasView(), foundView(),
 		rebalanceView(), projectsView(), usageView(), eventsView(), columnsView(),
-		nearFunction(), rowsFunction(), samplesFunction(), statsFunction(), powerFunction(), gapsFunction(), subintsFunction(), pulsesFunction(),
+		nearFunction(), rowsFunction(), samplesFunction(), statsFunction(), powerFunction(), gapsFunction(), subintsFunction(), pulsesFunction(), profileFunction(),
 	}
 }
 

@@ -436,6 +436,10 @@ class Client:
         with reporter(f"dump {info['name']}", progress) as report:
             dump(self._cluster, info, file, report)
 
+    def dump_all(self, files: str | os.PathLike[str], **options: Any) -> dict[str, Any]:
+        """Dump each version that some conditions find, by running `chirpdb dump` with its options, such as if_stale."""
+        return dict(run_command(self._cluster, "dump", [], options | {"output": files}))
+
     def load(
         self, file: File, name: str | None = None, *, progress: Progress = None, **options: Unpack[LoadOptions]
     ) -> Signal:
