@@ -48,7 +48,7 @@ The dump of another version is never replaced: a rebuilt cluster numbers its ver
 
 ## A trial
 
-80 scans of 20 pulsars, 3.8 MiB each, on three nodes that shared two busy cores with the client. Release 0.4.0 had folded four, and they counted.
+80 scans of 20 pulsars, 3.8 MiB each, on three nodes that shared two busy cores with the client. The last release had folded four, and they counted.
 The line and every node were killed after 14 jobs in all. Three lines at once then left exactly 80 jobs and 80 versions, in 125 s, each running tempo2 for itself.
 
 | Run | Seconds |
