@@ -17,7 +17,7 @@ from numpy.typing import ArrayLike
 from . import errors
 from .amend import Amendment, amend_request
 from .cluster import BRIEF, LASTING, Cluster, RetryLimits, with_query
-from .command import run_command
+from .command import pipe_to_ingest, run_command
 from .copies import at_two_bits, inherit
 from .dump import File, LoadOptions, dump, load
 from .find import Where, where_query
@@ -414,6 +414,16 @@ class Client:
     def ingest_files(self, name: str, *files: str | os.PathLike[str], **options: Any) -> Signal:
         """Store a telescope's files, by running `chirpdb ingest` with its options."""
         made = run_command(self._cluster, "ingest", [name, *files], options)
+        return self[f"{made['name']}@{made['version']}"]
+
+    def ingest_stream(self, name: str, chunks: Iterable[Any], **options: Any) -> Signal:
+        """Store a recording as it is made, by piping it to `chirpdb ingest` with its options.
+
+        The chunks are bytes or arrays, which together are a file in one of its formats, header first. They wait in
+        the command's spool while the cluster is away. With no chunks, it sends what an interrupted call has left.
+        If the chunks raise an exception, those before it are stored first.
+        """
+        made = pipe_to_ingest(self._cluster, name, chunks, options)
         return self[f"{made['name']}@{made['version']}"]
 
     def export(self, signal: str | Signal | None, file: str | os.PathLike[str], **options: Any) -> dict[str, Any]:

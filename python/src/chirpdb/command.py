@@ -1,11 +1,14 @@
 """Running the chirpdb command, which alone has the file formats, the figures and a client of SQL."""
 
+import contextlib
 import json
 import os
 import subprocess
+import threading
 import warnings
-from collections.abc import Mapping, Sequence
-from typing import Any
+from collections.abc import Iterable, Mapping, Sequence
+from subprocess import PIPE
+from typing import IO, Any
 
 import numpy as np
 
@@ -20,30 +23,101 @@ def run_command(
     cluster: Cluster, verb: str, arguments: Sequence[Any], options: Mapping[str, Any], text: str = ""
 ) -> Any:
     """Return the last thing that a command prints with --json, given `text` as its input. Its notes become warnings."""
+    with _start(cluster, verb, arguments, options) as command:
+        try:
+            printed, said = command.communicate(text.encode(errors="replace"))
+        except BaseException:
+            command.kill()
+            raise
+    lines = said.decode(errors="replace").splitlines()
+    for line in lines:
+        _warn_of_note(line)
+    return _outcome(verb, command.returncode, printed, lines)
+
+
+def pipe_to_ingest(cluster: Cluster, name: str, chunks: Iterable[Any], options: Mapping[str, Any]) -> Any:
+    """Write some buffers to `chirpdb ingest`, which spools them. Its notes become warnings as they come."""
+    lines: list[str] = []
+    with _start(cluster, "ingest", [name, "-"], options, group=0) as command:  # so that Ctrl-C reaches it once
+        assert command.stdin
+        assert command.stdout
+
+        def listen() -> None:
+            for line in command.stderr or ():
+                lines.append(line.decode(errors="replace").rstrip("\n"))
+                with contextlib.suppress(Warning):  # one that is raised would leave the command unheard
+                    _warn_of_note(lines[-1])
+
+        listener = threading.Thread(target=listen, daemon=True)
+        listener.start()
+        try:
+            failure = _feed(command.stdin, chunks)
+            printed = command.stdout.read()
+            command.wait()
+        except BaseException as interruption:
+            command.terminate()  # which keeps the spool
+            listener.join()
+            interruption.add_note("\n".join(lines))
+            raise
+        listener.join()
+    try:
+        return _outcome("ingest", command.returncode, printed, lines)
+    finally:
+        if failure:
+            raise failure
+
+
+def _feed(pipe: IO[bytes], chunks: Iterable[Any]) -> Exception | None:
+    """Write to a pipe and close it. Return what the chunks raised, since those before it must still be stored."""
+    failure = None
+    try:
+        for chunk in chunks:
+            data = np.ascontiguousarray(chunk).data if isinstance(chunk, np.ndarray) else chunk
+            try:
+                pipe.write(data)
+                pipe.flush()
+            except BrokenPipeError:  # the command says why
+                break
+    except Exception as error:
+        failure = error
+    with contextlib.suppress(BrokenPipeError):
+        pipe.close()
+    return failure
+
+
+def _start(
+    cluster: Cluster, verb: str, arguments: Sequence[Any], options: Mapping[str, Any], group: int | None = None
+) -> subprocess.Popen[bytes]:
     directory, via = cluster.arguments
     flags = [
         flag for item in units.given({**options, "cluster": directory, "via": via}).items() for flag in _flags(*item)
     ]
     command = [os.environ.get("CHIRPDB_COMMAND", "chirpdb"), verb, "--json", *flags, "--", *arguments]
     try:
-        ran = subprocess.run(command, input=text, capture_output=True, encoding="utf-8", errors="replace", check=False)
+        return subprocess.Popen(command, stdin=PIPE, stdout=PIPE, stderr=PIPE, process_group=group)
     except FileNotFoundError:
         raise errors.NotFound(
             f"{verb} needs the command {command[0]}: put it on the PATH, or set CHIRPDB_COMMAND to its path"
         ) from None
-    said, printed, end = ran.stderr.splitlines(), None, -1
-    while end + 1 < len(ran.stdout):  # each value ends its line
-        printed, end = json.JSONDecoder().raw_decode(ran.stdout, end + 1)
+
+
+def _warn_of_note(line: str) -> None:
+    if line.startswith("note: "):
+        warnings.warn(line.removeprefix("note: "), stacklevel=4)
+
+
+def _outcome(verb: str, status: int, output: bytes, said: list[str]) -> Any:
+    text, printed, end = output.decode(errors="replace"), None, -1
+    while end + 1 < len(text):  # each value ends its line
+        printed, end = json.JSONDecoder().raw_decode(text, end + 1)
     for line in said:
-        if line.startswith("note: "):
-            warnings.warn(line.removeprefix("note: "), stacklevel=3)
-        elif ran.returncode and line.startswith('{"kind":'):  # a failure that follows a report
+        if status and line.startswith('{"kind":'):  # a failure that follows a report
             printed = json.loads(line)
-    if ran.returncode == 0:
+    if status == 0:
         return printed
     if isinstance(printed, dict) and "error" in printed:
         raise errors.from_reply(printed)
-    raise errors.Internal(f"{verb} ended with status {ran.returncode}: {' '.join(said[-3:])}")
+    raise errors.Internal(f"{verb} ended with status {status}: {' '.join(said[-3:])}")
 
 
 def _flags(option: str, value: Any) -> list[str]:

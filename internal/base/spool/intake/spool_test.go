@@ -160,3 +160,18 @@ func TestAFullDiskLosesNoByte(t *testing.T) {
 	s.wantBytes(0, len(s.data))
 	s.wantNote("no space left")
 }
+
+func TestAFullSpoolThatIsStoppedTakesWhatLiesInItsPipe(t *testing.T) {
+	r, w, err := os.Pipe()
+	must(t, err)
+	defer r.Close()
+	defer w.Close()
+	s := recorded{t: t, data: []byte("the last bytes"), notes: make(chan string, 100)}
+	s.Spool = Take(r, t.TempDir(), 1, []byte("first"), func(note string) { s.notes <- note })
+	_, err = w.Write(s.data)
+	must(t, err)
+	s.wantNote("is full")
+	if n, whole, err := s.Keep(); err != nil || !whole || n != int64(len(s.data)) {
+		t.Errorf("it kept %d bytes, whole %v: %v", n, whole, err)
+	}
+}

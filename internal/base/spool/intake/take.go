@@ -57,8 +57,11 @@ func Take(pipe *os.File, root string, size int64, record []byte, note func(strin
 	go func() {
 		defer close(s.stopped)
 		var err error
-		for err == nil {
+		for err == nil && ctx.Err() == nil {
 			err = t.step(ctx)
+		}
+		if err == nil {
+			err = cmp.Or(t.takeLast(), ctx.Err())
 		}
 		t.endPart()
 		s.update(func() { s.ended = err })
@@ -73,14 +76,23 @@ func (t *taker) notef(format string, args ...any) {
 	}
 }
 
+// takeLast takes one more pipeful, since a writer that was stopped too has left its last bytes there.
+func (t *taker) takeLast() error {
+	for end := t.end + stepBytes; t.end < end; {
+		if ready, err := disk.Readable(t.pipe); !ready {
+			return err
+		}
+		if err := t.toDisk(end - t.end); err != nil || t.failure != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // step takes some bytes if it can, and returns an error once there will be no more.
 func (t *taker) step(ctx context.Context) error {
-	stopping := ctx.Err()
 	if ready, err := disk.Readable(t.pipe); !ready {
-		return cmp.Or(err, stopping)
-	}
-	if stopping != nil { // a writer that was stopped too has left its last bytes in the pipe
-		return cmp.Or(t.toDisk(stepBytes), stopping)
+		return err
 	}
 	n, err := t.awaitRoom(ctx)
 	if n == 0 {
