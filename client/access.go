@@ -7,7 +7,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 )
 
-// Set changes a signal's owner, project or date. It needs the owner or an administrator.
+// Set changes a signal's owner, project, date or expiry. It needs the owner or an administrator.
 func (c *Client) Set(ctx context.Context, r SetRequest) (terms Terms, err error) {
 	set := post("/v1/set", r).once()
 	err = c.retry(ctx, retryLimits{answering: lasting.answering, silent: brief.silent}, anyNode, func(node int) error { return c.sendInTurn(ctx, node, set, &terms) })

@@ -35,7 +35,7 @@ func applyFlagRules(cmd *cobra.Command) {
 const jobOption = "job option"
 
 // selectors are the flags that pick or name what a command works on, whichever command has them.
-var selectors = []string{"par", "job", "label", "user", "owner", "project", "host", "into", "band", "from"}
+var selectors = []string{"par", "job", "label", "user", "owner", "project", "host", "into", "band", "from", "keep"}
 
 // couldMeanBoth reports whether a user who gives a flag two values may expect both to count: it
 // is a job's option, a condition or a selector. Any other is a setting, which a later value overrides.

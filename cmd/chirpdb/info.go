@@ -45,6 +45,9 @@ func describe(w io.Writer, s client.SignalInfo) {
 	if !s.Expires.IsZero() {
 		fmt.Fprintf(w, "expires\t%s\n", timeText(s.Expires))
 	}
+	if !s.LastUsed.IsZero() {
+		fmt.Fprintf(w, "last used\t%s\n", timeText(s.LastUsed))
+	}
 	fmt.Fprintf(w, "kind\t%s, %s\n", s.Kind, codingText(s.Coding))
 	fmt.Fprintf(w, "shape\t%s\n", shapeText(s.Meta))
 	fmt.Fprintf(w, "band\t%g MHz at %g MHz\n", s.BWMHz, s.FreqMHz)

@@ -62,13 +62,21 @@ type Embargo struct {
 	Changed time.Time `json:"changed,omitzero"`
 }
 
-// SetRequest changes a signal's owner, project or date. What is left out stays as it is.
+// SetRequest changes a signal's owner, project, date or expiry. What is left out stays as it is.
 type SetRequest struct {
 	Signal     string  `json:"signal"`
 	Owner      string  `json:"owner,omitempty"`
 	Project    *string `json:"project,omitempty"`     // NoProject makes it public
 	PublicFrom *Date   `json:"public_from,omitempty"` // the zero Date is never
+	// Keep is the seconds from now until each live version expires, or only the one that Signal numbers. 0 is forever.
+	Keep *float64 `json:"keep_seconds,omitempty"`
 }
+
+// MaxKeep is the longest lifetime but forever.
+const MaxKeep = 100 * 365 * 24 * time.Hour
+
+// Forever is how users write a Keep of 0.
+const Forever = "forever"
 
 // Terms is a signal's owner and access, as in Signal, after a SetRequest.
 type Terms struct {
@@ -76,6 +84,16 @@ type Terms struct {
 	Owner string `json:"owner"`
 	Access
 	Embargoes []Embargo `json:"embargoes,omitempty"`
+	// Expires is the time that the request's Keep came to, if any.
+	Expires time.Time `json:"expires,omitzero"`
+}
+
+// Lifetime describes the outcome of a request that had a Keep.
+func (t Terms) Lifetime() string {
+	if t.Expires.IsZero() {
+		return "kept until it is dropped"
+	}
+	return "kept until " + t.Expires.UTC().Format(time.RFC3339)
 }
 
 // Date is a moment in UTC. In text it is a day, which means its first moment, or a time as in RFC 3339.

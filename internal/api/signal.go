@@ -78,6 +78,9 @@ type SignalInfo struct {
 	// Survives is how many more nodes may now be lost, whichever they are, or -1 if some rows are out of reach. It is nil unless it was asked for.
 	Survives *int `json:"survives,omitempty"`
 
+	// LastUsed is when it was last read or given to a job, if that has been recorded. It comes only with Survives.
+	LastUsed time.Time `json:"last_used,omitzero"`
+
 	// Unreadable says why, if a join lacks a member. The rest then describes its other members.
 	Unreadable string `json:"unreadable,omitempty"`
 

@@ -62,7 +62,7 @@ func TestAFullQueue(t *testing.T) {
 
 		var waiter sync.WaitGroup
 		waiter.Go(func() {
-			if job, err := c.nodes[1].Wait(ctx, last.ID, maxKeep); err != nil || job.State != api.Cancelled {
+			if job, err := c.nodes[1].Wait(ctx, last.ID, api.MaxKeep); err != nil || job.State != api.Cancelled {
 				t.Errorf("the waiter saw %q, %v", job.State, err)
 			}
 		})

@@ -7,7 +7,6 @@ import (
 	"math"
 	"slices"
 	"strings"
-	"time"
 	"unicode"
 
 	"golang.org/x/sync/errgroup"
@@ -27,8 +26,7 @@ import (
 )
 
 const (
-	maxKey  = 256
-	maxKeep = 100 * 365 * 24 * time.Hour
+	maxKey = 256
 	// maxRaces bounds the tries of a change that keeps meeting other changes.
 	maxRaces = 5
 )
@@ -201,7 +199,7 @@ func (s *Service) openInputs(ctx context.Context, caller api.Caller, request api
 	if len(request.Label) > maxKey || strings.ContainsFunc(request.Label, unicode.IsControl) {
 		return nil, errs.Invalid.Errorf("a label is one line of at most %d bytes", maxKey)
 	}
-	if !(request.Keep >= 0 && request.Keep <= maxKeep.Seconds()) {
+	if !(request.Keep >= 0 && request.Keep <= api.MaxKeep.Seconds()) {
 		return nil, errs.Invalid.Errorf("--keep must be between 0 (until dropped) and 100 years")
 	}
 	if !(request.Checkpoint >= 0) || math.IsInf(request.Checkpoint, 0) {
@@ -282,7 +280,7 @@ func (s *Service) enqueue(ctx context.Context, d *draft) error {
 	}
 	for _, ref := range d.held() {
 		exists, hold := version.Hold(d.ID, ref)
-		conds, ops = append(conds, exists...), append(ops, hold)
+		conds, ops = append(conds, exists...), append(ops, hold, version.Used(ref, d.Submitted))
 	}
 	if d.Request.Key != "" {
 		key := submitKey(d.User, d.Request.Key)

@@ -12,6 +12,7 @@ func (s *services) listPulses(c *call) (any, error) {
 		return nil, err
 	}
 	defer table.Close()
+	table.NoteUse()
 	page := api.PulseList{Pulses: []api.PulseRow{}}
 	for p, err := range signal.EachPulse(c.ctx, table.Meta, number, table.Read) {
 		if err != nil {

@@ -30,6 +30,9 @@ func (s *services) settleRestore(ctx context.Context) error {
 			err = s.store.RenewTrash(ctx, entries[0], unsettled)
 		}
 		if err == nil {
+			err = s.store.ForgetExpiries(ctx, unsettled)
+		}
+		if err == nil {
 			_, err = cat.Commit(ctx, []catalog.Cond{unsettled}, catalog.Put(settledKey, entries[0].Value))
 		}
 		if !errors.Is(err, errs.Conflict) {

@@ -52,7 +52,9 @@ func (s *services) signalInfo(c *call) (any, error) {
 	for ; err == nil && inspect; info, err = s.store.Info(c.ctx, c.query.Get("name")) {
 		// If it is dropped meanwhile, a bare name then means an earlier version.
 		if margin, err := s.store.NewGauge().Survives(c.ctx, &info.Signal); !errors.Is(err, errs.NotFound) {
-			info.Survives = &margin
+			if info.Survives = &margin; err == nil {
+				info.LastUsed, err = s.store.LastUsed(c.ctx, info.Ref())
+			}
 			return info, err
 		}
 	}
@@ -245,6 +247,7 @@ func (s *services) sendBox(c *call, weights bool) (any, error) {
 	if err := sent.CheckBox(box); err != nil {
 		return nil, err
 	}
+	snapshot.NoteUse()
 	// A short read takes no pin, which costs two commits: if a drop overtakes it, it can still say so.
 	if !c.flag("held") && sent.BoxBytes(box) > api.PartBytes {
 		if snapshot, err = s.store.Open(c.ctx, snapshot.Ref().String()); err != nil {

@@ -15,14 +15,18 @@ import (
 // setTerms takes the options of ALTER SIGNAL NAME SET (...).
 func (p *parser) setTerms(name term) *Statement {
 	fields := func(r *api.SetRequest) options {
-		return options{"owner": &r.Owner, "project": &r.Project, "public_from": &r.PublicFrom}
+		return options{"owner": &r.Owner, "project": &r.Project, "public_from": &r.PublicFrom, "keep": orForever{&r.Keep}}
 	}
 	set := p.optionList(fields(new(api.SetRequest)))
 	return p.change("ALTER SIGNAL", "versions", func(ctx context.Context, params []any) (string, error) {
 		request := api.SetRequest{Signal: name(params)}
 		set(params, fields(&request))
 		terms, err := p.Store.Set(ctx, p.caller, request)
-		return fmt.Sprintf("%s belongs to %s, and is %s", terms.Name, terms.Owner, terms.Access), err
+		notice := fmt.Sprintf("%s belongs to %s, and is %s", terms.Name, terms.Owner, terms.Access)
+		if request.Keep != nil {
+			notice += ". It is " + terms.Lifetime()
+		}
+		return notice, err
 	})
 }
 

@@ -89,6 +89,8 @@ func (p *parser) optionValues(field any) (terms []term) {
 type (
 	// lifetime is a number of seconds that is written as an interval.
 	lifetime float64
+	// orForever is a lifetime, or the word for one of 0.
+	orForever struct{ seconds **float64 }
 	// seconds is written as a number or as an interval.
 	seconds float64
 	// positive is seconds, of which 0 would be taken for the default.
@@ -203,6 +205,10 @@ func assign(field any, text string) {
 			pg.BadParameter.Raise("period is %.40q: give a number of seconds, such as 0.0015578064688, since an interval is too coarse to fold with", text)
 		}
 		assign((*float64)(field), text)
+	case orForever:
+		if *field.seconds = new(0.0); !strings.EqualFold(text, api.Forever) {
+			assign((*lifetime)(*field.seconds), text)
+		}
 	case *lifetime:
 		if *field = lifetime(pg.Interval.Parse(text).(int64)) / pg.Second; *field <= 0 {
 			pg.BadParameter.Raise("keep must be positive, such as '12h' or '7d'")

@@ -96,6 +96,7 @@ func versionsView() *view {
 	type gauged struct {
 		api.Signal
 		survives int
+		used     time.Time
 		gone     bool // since the statement began
 	}
 	described := within(signalColumns().and(op).and(made...).and(observationColumns()...).and(maker, soFar), func(g gauged) s { return g.Signal })
@@ -104,7 +105,8 @@ func versionsView() *view {
 		boolean("sealed", func(g gauged) bool { return g.Seal != nil && g.Seal.Proven }),
 		timestamp("spare_until", func(g gauged) time.Time { return cmp.Or(g.Seal, &api.Seal{}).SpareUntil }),
 	}
-	return newView(query.Table{Name: "versions", Keys: []string{"name", "version"}}, described.and(survives).and(seal...), func(r *reader, request query.Request, each func(gauged) bool) error {
+	all := described.and(survives).and(seal...).and(timestamp("last_used", func(g gauged) time.Time { return g.used }))
+	return newView(query.Table{Name: "versions", Keys: []string{"name", "version"}}, all, func(r *reader, request query.Request, each func(gauged) bool) error {
 		var failure error
 		gauge := r.Store.NewGauge()
 		err := r.versions(request, func(sig s) bool {
@@ -113,6 +115,9 @@ func versionsView() *view {
 				if g.survives, failure = gauge.Survives(r.live, &sig); errors.Is(failure, errs.NotFound) {
 					g.gone, failure = true, nil
 				}
+			}
+			if failure == nil && request.Needs(len(all)-1) {
+				g.used, failure = r.Store.LastUsed(r.fixed, sig.Ref())
 			}
 			return failure == nil && each(g)
 		})

@@ -32,6 +32,7 @@ func (in *Ingester) Extract(ctx context.Context, caller api.Caller, r api.Extrac
 		return signal.Ref{}, err
 	}
 	defer src.Close()
+	src.NoteUse()
 	stretch, err := stretchOf(src.Signal, r)
 	if err != nil {
 		return signal.Ref{}, err

@@ -78,7 +78,7 @@ func (k *Keeper) Run(ctx context.Context, own, janitors Duties) {
 	tasks.Go(func() { k.WatchDisks(ctx) })
 	tasks.Go(func() { s.Files.Scrub(ctx, k.Recheck) })
 	tasks.Go(func() {
-		k.runAll(ctx, k.everyTick(own), k.everyTick(Duties{"releasing pins": s.ReleasePins}), k.Collector.Duties(), k.Repairer.Duties(), k.LostAndFound.Duties())
+		k.runAll(ctx, k.everyTick(own), k.everyTick(Duties{"releasing pins": s.ReleasePins, "saving uses": s.SaveUses}), k.Collector.Duties(), k.Repairer.Duties(), k.LostAndFound.Duties())
 	})
 	s.Members.Lead(ctx, upkeep.JanitorName, func(ctx context.Context, _ catalog.Cond) {
 		k.runAll(ctx, k.everyTick(janitors), k.everyTick(Duties{"tidying the catalog": k.env.Tidy}),

@@ -149,6 +149,9 @@ func (r *Reader) PeekHeld(ctx context.Context, user, text string) (*Snapshot, er
 	return snap, err
 }
 
+// NoteUse records that a user has read the version, and so any members.
+func (snap *Snapshot) NoteUse() { snap.store.NoteUse(VersionsOf(snap.handle)...) }
+
 // Close gives up the snapshot's pin.
 func (snap *Snapshot) Close() { snap.unpin() }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
@@ -54,7 +55,7 @@ func (rw *Rewriter) AcceptLoss(ctx context.Context, caller api.Caller, text stri
 			}
 			v, in := old.Record, *old.Ingest
 			in.Source = "" // no source has these gaps
-			v.Version, v.Ingest, v.Created = next.Latest, &in, s.Clock.Now()
+			v.Version, v.Ingest, v.Created, v.Expires = next.Latest, &in, s.Clock.Now(), time.Time{}
 			if err := s.ShareFiles(ctx, h, &v, &old.Record); err != nil {
 				return err
 			}

@@ -53,6 +53,7 @@ var table = []Migration{
 	// An earlier build would take a gap in one polarisation for a gap in both.
 	{Name: "alternate-gaps"},
 	// An earlier build would show everyone a private extract's start, and would free an append to it from its source's embargo.
+	// It would also expire a version by a timer that has been called off.
 	{Name: "extracts"},
 	// This stays last. Its top pages repeat the records, which must be in today's form by then.
 	{Name: "pages", Catalog: (*Upgrader).convertWithinReach},

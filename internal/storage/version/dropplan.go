@@ -179,8 +179,9 @@ func (t *dropping) take(ctx context.Context, v *Record, same catalog.Cond, purge
 	t.versions, t.live = append(t.versions, v.Version), t.live || !v.InTrash
 	var early, ops []catalog.Op
 	if toTrash {
+		ops = v.expireAt(time.Time{})
 		v.Dropped, v.InTrash, v.Expires = true, true, t.until
-		ops = []catalog.Op{v.Put(), catalog.Put(trashKey(v), nil)}
+		ops = append(ops, v.Put(), catalog.Put(trashKey(v), nil))
 		early = append(early, catalog.Put(RefKey(trashedPrefix, v.Ref()), nil)) // a listing goes by the record
 	} else {
 		if charge := v.Charge; charge.Bytes > 0 { // all are refunded in the one commit that makes the drop

@@ -212,6 +212,13 @@ type ownedMember struct {
 // joinsReading returns, for each version of a name, one of each user's joins that read it, live or in the trash.
 // It passes over those that some drops purge.
 func (s *Store) joinsReading(ctx context.Context, h Head, drops []Doomed) (map[ownedMember]signal.Ref, error) {
+	return s.joinsWhere(ctx, h, func(join *Record) bool {
+		return !slices.ContainsFunc(drops, func(d Doomed) bool { return d.Purge && d.Name == join.Name && d.covers(join.Version) })
+	})
+}
+
+// joinsWhere is joinsReading for the joins that count.
+func (s *Store) joinsWhere(ctx context.Context, h Head, counts func(join *Record) bool) (map[ownedMember]signal.Ref, error) {
 	joins := map[ownedMember]signal.Ref{}
 	if h.Joins == 0 {
 		return joins, nil
@@ -237,8 +244,7 @@ func (s *Store) joinsReading(ctx context.Context, h Head, drops []Doomed) (map[o
 			if err := cmp.Or(err, page.Entries[i].Decode(&member)); err != nil {
 				return nil, err
 			}
-			purges := func(d Doomed) bool { return d.Purge && d.Name == join.Name && d.covers(join.Version) }
-			if (!join.Dropped || join.InTrash) && !slices.ContainsFunc(drops, purges) {
+			if (!join.Dropped || join.InTrash) && counts(join) {
 				joins[ownedMember{member, join.Owner}] = join.Ref()
 			}
 		}

@@ -311,14 +311,11 @@ func (s *Store) prepare(ctx context.Context, id HoldingID, r *Result, h Head, gr
 	}
 	embargoes, _ := s.changes.Apply(v.IDs(), r.Embargoes) // a result has terms of its own only by a change
 	v.Bind(embargoes)
-	if r.Keep > 0 {
-		_, now, err := s.Clock.Bounds(ctx)
-		if err != nil {
-			return nil, nil, err
-		}
-		v.Expires = now.Add(r.Keep)
-		changes = append(changes, catalog.Put(expiryKey(v), nil))
+	expires, err := s.expiryAfter(ctx, r.Keep)
+	if err != nil {
+		return nil, nil, err
 	}
+	changes = append(changes, v.expireAt(expires)...)
 	b := s.NewBuilder(ctx, id.Owner, groups)
 	b.Leaf *= resultLeaves
 	if err := r.list(b); err != nil {

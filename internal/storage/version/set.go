@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -17,19 +18,24 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/access"
 )
 
-// Set changes the owner, project or date of a signal, in all its versions. The signal is the one that has the name, or else had
+// Set changes the owner, project or date of a signal, in all its versions, and the expiry of the live versions that it names.
+// The signal is the one that has the name, or else had
 // it last; NAME@VERSION or an ID picks out another. It may be in the trash, or have gone, since its results still follow it.
 // Unless it is given away, the rest of its family get the same project and date.
 //
-// A change of project or date is one transaction. A change of owner rewrites each version's record, and so may take
+// A change of project or date is one transaction. A change of owner or expiry rewrites each version's record, and so may take
 // several. The terms change in the last, so that the same caller can finish it after an interruption.
 func (s *Store) Set(ctx context.Context, caller api.Caller, r api.SetRequest) (terms api.Terms, _ error) {
 	ref, err := access.ParseID(r.Signal)
 	if err != nil {
 		return terms, err
 	}
-	if r.Owner == "" && r.Project == nil && r.PublicFrom == nil {
-		return terms, errs.Invalid.Errorf("nothing is to change: give an owner, a project or a date")
+	if r.Owner == "" && r.Project == nil && r.PublicFrom == nil && r.Keep == nil {
+		return terms, errs.Invalid.Errorf("nothing is to change: give an owner, a project, a date or how long to keep it")
+	}
+	keep := *cmp.Or(r.Keep, new(0.0))
+	if !(keep >= 0 && keep <= api.MaxKeep.Seconds()) {
+		return terms, errs.Invalid.Errorf("a signal can be kept for up to 100 years, or forever")
 	}
 	if r.Project != nil && *r.Project == "" {
 		return terms, errs.Invalid.Errorf("the project is empty: name one, or give %s to make the signal public", api.NoProject)
@@ -51,6 +57,7 @@ func (s *Store) Set(ctx context.Context, caller api.Caller, r api.SetRequest) (t
 	if ctx, err = s.Catalog.TakeTurn(ctx, "signal "+ref.Name); err != nil {
 		return terms, err
 	}
+	expires, err := s.expiryAfter(ctx, time.Duration(math.Ceil(keep*float64(time.Second))))
 	for more := true; more && err == nil; {
 		err = UntilSettled(ctx, func() (err error) {
 			t, err := s.newSetting(ctx, caller, ref, r)
@@ -60,6 +67,7 @@ func (s *Store) Set(ctx context.Context, caller api.Caller, r api.SetRequest) (t
 			if t.head.ID != first.head.ID {
 				return catalog.ErrOvertaken
 			}
+			t.expires, t.last = expires, first.head.Last
 			terms, err = t.commit(ctx)
 			more = t.unfinished
 			return err
@@ -74,6 +82,9 @@ type setting struct {
 	caller  api.Caller
 	ref     signal.Ref
 	request api.SetRequest
+	// expires is the time that the request's Keep gives to versions up to the number last.
+	expires time.Time
+	last    int64
 
 	edit *access.Edit
 	head Head
@@ -204,19 +215,22 @@ func (t *setting) commit(ctx context.Context) (terms api.Terms, _ error) {
 		return terms, err
 	}
 	// The terms cover later versions by themselves, so appends hold up only a change to the versions' records.
+	if err := t.changeRecords(ctx, owner); err != nil {
+		return terms, err
+	}
 	if t.request.Owner != "" {
-		if err := t.changeRecords(ctx, owner); err != nil {
-			return terms, err
-		}
 		//guard:set-head t.head.Same
 		t.conds = append(t.conds, t.head.Same)
 	}
 	same, changes, err := t.subject.bindBy(ctx, t.edit)
-	terms = api.Terms{Name: t.ref.Name, Owner: owner, Access: t.subject.Access, Embargoes: t.subject.Embargoes}
+	terms = api.Terms{Name: t.ref.Name, Owner: owner, Access: t.subject.Access, Embargoes: t.subject.Embargoes, Expires: t.expires}
 	if err != nil || len(t.ops)+len(changes) == 0 {
 		return terms, err
 	}
 	detail := fmt.Sprintf("owner %s, %s; was owner %s, %s", owner, after, before.Owner, before.Access)
+	if t.request.Keep != nil {
+		detail += "; " + terms.Lifetime()
+	}
 	if t.ops = append(t.ops, event.OfSignal(ctx, "set", t.ref, detail)); !t.unfinished {
 		t.ops = slices.Concat(t.ops, changes, catalog.Outcome(ctx, terms))
 	}
@@ -252,42 +266,36 @@ func (t *setting) changeTerms(ctx context.Context, owner string) (after api.Acce
 	return after, nil
 }
 
-// changeRecords gives the signals' versions to a user, with what they count against quotas.
+// changeRecords gives the versions the owner and the expiry that are asked for, with what they count against quotas.
 func (t *setting) changeRecords(ctx context.Context, owner string) error {
-	name := slices.ContainsFunc(t.versions, func(v *Version) bool { return !v.Dropped && v.ID == t.subject.ID })
-	if name && t.head.Open && t.head.Owner != owner {
-		return errs.Conflict.Errorf("%s is still being ingested: change its owner when that has finished", t.ref.Name)
-	}
-	var moving []*Version
-	var charged int64
-	for _, v := range t.versions {
-		if _, changes := t.signals[v.ID]; name && !changes && !v.Dropped {
-			return errs.Invalid.Errorf("all the versions of %s have one owner: name it without a version", t.ref.Name)
-		} else if changes && v.Owner != owner {
-			if moving = append(moving, v); !v.Charge.Exempt {
-				charged += v.Charge.Bytes
-			}
-		}
-	}
-	if err := t.checkParting(ctx, t.caller, t.head, moving, owner); err != nil {
+	moving, err := t.toGive(ctx, owner)
+	if err != nil {
 		return err
 	}
-	if charged > 0 && !t.caller.Admin {
-		fits, err := t.affordNow(ctx, owner, charged)
-		if err != nil {
-			return err
-		}
-		//guard:set-quota fits
-		t.conds = append(t.conds, fits...)
+	kept, err := t.toKeep()
+	if err != nil {
+		return err
 	}
 	size := 0
-	for _, v := range moving {
-		if size > partBytes || len(t.ops) > catalog.MaxOps/2 {
-			t.unfinished = true
-			break
+	for _, v := range t.versions {
+		expires := v.Expires
+		if kept[v] {
+			expires = t.expires
+		} else if moving[v] && v.Ingest != nil && !v.InTrash { // its new owner has not asked for that
+			expires = time.Time{}
 		}
-		if v.Owner = owner; v.Charge.Bytes > 0 {
-			t.ops = append(t.ops, v.Recharge(Charge{owner, v.Charge.Bytes, v.Charge.Exempt})...)
+		if !moving[v] && expires.Equal(v.Expires) {
+			continue
+		} else if t.unfinished = size > partBytes || len(t.ops) > catalog.MaxOps/2; t.unfinished {
+			return nil
+		}
+		if !expires.Equal(v.Expires) {
+			t.ops = append(t.ops, v.expireAt(expires)...)
+		}
+		if moving[v] {
+			if v.Owner = owner; v.Charge.Bytes > 0 {
+				t.ops = append(t.ops, v.Recharge(Charge{owner, v.Charge.Bytes, v.Charge.Exempt})...)
+			}
 		}
 		text, err := json.Marshal(&v.Record)
 		if err != nil {
@@ -296,10 +304,10 @@ func (t *setting) changeRecords(ctx context.Context, owner string) error {
 		//guard:set-record v.Same
 		t.conds, t.ops, size = append(t.conds, v.Same), append(t.ops, catalog.Put(v.Same.Key, text)), size+len(text)
 	}
-	if t.unfinished {
+	if t.request.Owner == "" {
 		return nil
 	}
-	if h := t.head; name && h.Owner != owner {
+	if h := t.head; t.hasName() && h.Owner != owner {
 		h.Owner = owner
 		t.ops = append(t.ops, h.Put())
 	}
@@ -312,4 +320,67 @@ func (t *setting) changeRecords(ctx context.Context, owner string) error {
 		t.conds, t.ops = append(t.conds, same...), append(t.ops, ops...)
 	}
 	return nil
+}
+
+// hasName reports whether the subject's signal has a live version.
+func (t *setting) hasName() bool {
+	return slices.ContainsFunc(t.versions, func(v *Version) bool { return !v.Dropped && v.ID == t.subject.ID })
+}
+
+// toKeep returns the versions whose expiry the request gives. As in a drop, NAME@VERSION means only that one.
+func (t *setting) toKeep() (map[*Version]bool, error) {
+	kept := map[*Version]bool{}
+	if t.request.Keep == nil {
+		return kept, nil
+	}
+	named := Doomed{Ref: t.ref, Through: t.last}
+	if strings.Contains(t.request.Signal, ":") { // an ID begins with its first version
+		named.Version = 0
+	}
+	for _, v := range t.versions {
+		if _, changes := t.signals[v.ID]; !changes || v.Dropped || !named.covers(v.Version) {
+			continue
+		} else if v.Open && !t.expires.IsZero() {
+			return nil, errs.Conflict.Errorf("%s is still being ingested: say how long to keep it when that has finished", v.Ref())
+		}
+		kept[v] = true
+	}
+	if len(kept) == 0 {
+		return nil, errs.NotFound.Errorf("%s has been dropped, so it can't be kept: if `chirpdb list --trash` shows it, undrop it", t.request.Signal)
+	}
+	return kept, nil
+}
+
+// toGive returns the versions that are yet to be given to a user, if the request names one and they may be.
+func (t *setting) toGive(ctx context.Context, owner string) (map[*Version]bool, error) {
+	given, name := map[*Version]bool{}, t.hasName()
+	if t.request.Owner == "" {
+		return given, nil
+	}
+	if name && t.head.Open && t.head.Owner != owner {
+		return nil, errs.Conflict.Errorf("%s is still being ingested: change its owner when that has finished", t.ref.Name)
+	}
+	var moving []*Version
+	var charged int64
+	for _, v := range t.versions {
+		if _, changes := t.signals[v.ID]; name && !changes && !v.Dropped {
+			return nil, errs.Invalid.Errorf("all the versions of %s have one owner: name it without a version", t.ref.Name)
+		} else if changes && v.Owner != owner {
+			if moving, given[v] = append(moving, v), true; !v.Charge.Exempt {
+				charged += v.Charge.Bytes
+			}
+		}
+	}
+	if err := t.checkParting(ctx, t.caller, t.head, moving, owner); err != nil {
+		return nil, err
+	}
+	if charged > 0 && !t.caller.Admin {
+		fits, err := t.affordNow(ctx, owner, charged)
+		if err != nil {
+			return nil, err
+		}
+		//guard:set-quota fits
+		t.conds = append(t.conds, fits...)
+	}
+	return given, nil
 }

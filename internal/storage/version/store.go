@@ -67,6 +67,7 @@ type Store struct {
 	groups  atomic.Pointer[placement.Groups]
 	pages   pageCache
 	pins    pins
+	uses    uses
 	changes *access.Changes
 	// readingGroups is full while groups is being brought up to date.
 	readingGroups chan struct{}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
@@ -50,7 +49,7 @@ func (s *Store) purge(ctx context.Context, e catalog.Entry) error {
 	//guard:purge-record v.Same
 	//guard:purge-unpinned catalog.Empty(pinsOf(ref))
 	conds := []catalog.Cond{v.Same, catalog.Empty(pinsOf(ref))}
-	ops := []catalog.Op{catalog.Delete(e.Key), catalog.Delete(v.Same.Key), catalog.Delete(RefKey(DegradedPrefix, ref))}
+	ops := []catalog.Op{catalog.Delete(e.Key), catalog.Delete(v.Same.Key), catalog.Delete(RefKey(DegradedPrefix, ref)), catalog.Delete(RefKey(usedPrefix, ref))}
 	passed, err := s.passOnMark(ctx, &v.Record)
 	if err != nil {
 		return err
@@ -101,15 +100,6 @@ func (s *Store) purge(ctx context.Context, e catalog.Entry) error {
 
 // noticeOwners is about the most owners in one notice.
 const noticeOwners = 4000
-
-func (s *Store) expire(ctx context.Context, e catalog.Entry) error {
-	now, _, err := s.Clock.Bounds(ctx)
-	//guard:expire-two-clocks e.Key >= timeKey(expiryPrefix, now)
-	if err != nil || e.Key >= timeKey(expiryPrefix, now) {
-		return err
-	}
-	return s.DropTogether(ctx, api.Caller{Admin: true}, []Doomed{{Ref: RefIn(e.Key), expired: true}})
-}
 
 // announce gathers the notices since the last round into one. A notice that every
 // node follows costs the catalog a message to each, which no single drop is worth.

@@ -296,13 +296,22 @@ class Client:
         owner: str | None = None,
         project: str | None = None,
         public_from: Instant | date | None = None,
+        keep: float | str | timedelta | Quantity | None = None,
     ) -> dict[str, Any]:
         """Change the owner, project or date of all of a signal's versions. Its results follow the change.
 
         The project "none" makes it public, and the date "never" keeps it private for good.
+        `keep` is "forever", or the time from now until expiry: seconds, or as in "90d". As in `drop`, it is for every
+        version of NAME, or the one that NAME@VERSION or a Signal means. An expired recording goes to the trash.
         """
-        request = {"signal": reference_to(signal), "owner": owner, "project": project}
+        request: dict[str, Any] = {"signal": reference_to(signal), "owner": owner, "project": project}
         request["public_from"] = None if public_from is None else utc_text(public_from)
+        if isinstance(keep, str) and keep == "forever":
+            request["keep_seconds"] = 0
+        elif keep is not None:
+            request["keep_seconds"] = seconds_of("keep", keep)
+            if not request["keep_seconds"] > 0:
+                raise errors.Invalid(f'keep is {keep}: give a positive time, or "forever"')
         return dict(
             self._setting("POST", "/v1/set", request, LASTING._replace(silent=BRIEF.silent), request=_request_id())
         )

@@ -1,0 +1,90 @@
+package version
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+)
+
+// A version's last use has a key of its own, so that a reader races with nothing. It is only shown, and decides no expiry.
+
+// usePaces is how often a node saves the use of a version that is being read: once a minute at the usual pace.
+const usePaces = 30
+
+// uses are the reads that this node has served of late.
+type uses struct {
+	mu      sync.Mutex
+	noted   map[signal.Ref]time.Time // on the monotonic clock
+	unsaved map[signal.Ref]time.Time
+}
+
+// Used returns the change that records a use of a version. Commit it only while that has a record.
+func Used(ref signal.Ref, at time.Time) catalog.Op {
+	return catalog.PutJSON(RefKey(usedPrefix, ref), at.UTC().Truncate(time.Millisecond))
+}
+
+// NoteUse has the next SaveUses record that a user has read some versions.
+func (s *Store) NoteUse(refs ...signal.Ref) {
+	now, u := s.Clock.Now(), &s.uses
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.noted == nil {
+		u.noted, u.unsaved = map[signal.Ref]time.Time{}, map[signal.Ref]time.Time{}
+	}
+	for _, ref := range refs {
+		if _, lately := u.noted[ref]; !lately {
+			u.noted[ref], u.unsaved[ref] = monotonic.Now(), now
+		}
+	}
+}
+
+// SaveUses records those that have been noted. Call it at each tick.
+func (s *Store) SaveUses(ctx context.Context) error {
+	u := &s.uses
+	u.mu.Lock()
+	maps.DeleteFunc(u.noted, func(_ signal.Ref, at time.Time) bool { return time.Since(at) > usePaces*s.Pace })
+	unsaved := maps.Clone(u.unsaved)
+	u.mu.Unlock()
+	for refs := range slices.Chunk(slices.Collect(maps.Keys(unsaved)), namesAtOnce) {
+		if err := s.saveUses(ctx, refs, unsaved); err != nil {
+			return err
+		}
+		u.mu.Lock()
+		for _, ref := range refs {
+			delete(u.unsaved, ref)
+		}
+		u.mu.Unlock()
+	}
+	return nil
+}
+
+// saveUses passes over the versions that have gone.
+func (s *Store) saveUses(ctx context.Context, refs []signal.Ref, times map[signal.Ref]time.Time) error {
+	var p part
+	for _, ref := range refs {
+		//guard:use-exists catalog.Exists(RefKey(RecordPrefix, ref))
+		p.add([]catalog.Cond{catalog.Exists(RefKey(RecordPrefix, ref))}, Used(ref, times[ref]))
+	}
+	if err := p.flush(ctx, s); !errors.Is(err, ErrRaced) {
+		return err
+	} else if len(refs) == 1 {
+		return nil
+	}
+	return errors.Join(s.saveUses(ctx, refs[:len(refs)/2], times), s.saveUses(ctx, refs[len(refs)/2:], times))
+}
+
+// LastUsed returns when a version was last read or given to a job, or the zero time if no use has been recorded.
+func (s *Store) LastUsed(ctx context.Context, ref signal.Ref) (at time.Time, _ error) {
+	e, err := s.Catalog.Get(ctx, RefKey(usedPrefix, ref))
+	if err == nil {
+		err = e.Decode(&at)
+	}
+	return at, err
+}
