@@ -136,6 +136,7 @@ func TestAcceptedLossDeletesNothing(t *testing.T) {
 	s.ingest("grown", 1, plain)
 	s.ingest("trashed", 2, plain)
 	s.run(true, "drop", "trashed")
+	s.run(true, "set", "grown", "--keep", "1h")
 	others := s.files(false)
 	s.ingest("moved", 3, client.IngestOptions{Distribution: client.Distribution{OnSegments: []int{0}}})
 	isOldManifest := func(name string) bool { return copiesAmong(others, name) == 0 && name[len(name)-16] >= '8' }
@@ -178,6 +179,9 @@ func TestAcceptedLossDeletesNothing(t *testing.T) {
 		if succeed(t, err); v.Expires.Before(lostAt.Add(7 * 24 * time.Hour)) {
 			t.Errorf("%s leaves the trash at %s", v.Ref(), v.Expires)
 		}
+	}
+	if grown, err := s.admin.Info(ctx, "grown@1"); err != nil || !grown.Expires.IsZero() {
+		t.Errorf("a recording whose expiry may have been called off expires at %s: %v", grown.Expires, err)
 	}
 	s.run(true, "undrop", "trashed")
 	if _, err := s.admin.Info(ctx, "later"); !errors.Is(err, errs.NotFound) {

@@ -1,4 +1,7 @@
-"""An extract is checked against the array that was ingested, and against a job on the whole recording."""
+"""Keeping bursts, and freeing the rest. An extract is checked against the array that was ingested."""
+
+import time
+from datetime import datetime
 
 import numpy as np
 import pytest
@@ -27,3 +30,40 @@ def test_an_extract_outlives_its_recording(db, cluster, name):
     assert np.array_equal(burst[:], (codes[..., 0] + 1j * codes[..., 1])[10_001:12_001])
     assert (burst.header["SOURCE"], burst.info["start"]) == ("FRB", f"{START}.010001Z")
     assert burst.info["coding"]["bits"] == 8
+
+
+def wait_for(condition):
+    deadline = time.monotonic() + 100
+    while not condition():
+        assert time.monotonic() < deadline
+        time.sleep(0.1)
+
+
+def test_a_recording_expires_into_the_trash(db, cluster, name, noise):
+    def days_kept():
+        info = db.info(name)
+        if "expires" not in info:
+            return None
+        return round((datetime.fromisoformat(info["expires"]) - datetime.fromisoformat(info["created"])).days, -1)
+
+    scan = db.ingest(name, noise(64))
+    for setter in (
+        lambda keep: db.set(scan, keep=keep),
+        lambda keep: cluster.run("set", name, "--keep", keep),
+        lambda keep: db.sql(f"ALTER SIGNAL {name} SET (keep = '{keep}')"),
+    ):
+        for keep, days in (("90d", 90), ("forever", None)):
+            setter(keep)
+            assert days_kept() == days
+    with pytest.raises(chirpdb.errors.Invalid):
+        db.set(scan, keep=0)
+
+    assert "last_used" not in db.info(name)
+    result = db.fft(scan).result
+    assert db.sql(f"SELECT last_used FROM versions WHERE name = '{name}'")[0]["last_used"]
+    result[:8]
+    wait_for(lambda: "last_used" in db.info(result))
+
+    db.set(scan, keep=0.001)
+    wait_for(lambda: name not in db)
+    assert "expires" not in db.undrop(name).info

@@ -1,0 +1,34 @@
+# Extracts and expiry
+
+The disks fill in 65 weeks. Cut-outs were results: 3 to 12 times the raw size, with no trash, and with a 2-bit recording's levels fixed.
+
+## How an extract is written
+
+| Option | Why not |
+|---|---|
+| Share the source's pieces | Whole pieces only, and the source's stripes could not be freed. Not built |
+| An ingest that a node feeds | A crash leaves an open version under the name, which needs resuming, and shows a private start meanwhile. Not built |
+| Read as floats, and code them again | 16 times the memory at 2 bits, and levels need not be distinct. Not built |
+| **A mover, fed by a read in the recorded coding** | Taken. It commits once, and its files go with its node's session. The read is the usual one, with a bit copy in place of the decoding |
+
+One node does all the copying, and a crash starts it again. That suits bursts.
+
+## What it meets
+
+An extract is the first recording with sources. Everything that took `Made == nil` for "its own embargo is all" had to be looked at:
+
+- A load threw away a recording's sources. An append would have too, so that is refused.
+- Its start is a burst's time. That would have shown in listings, in a result's `recording_start`, in the event of a join or an amendment, in a join's `first_sample`, and in an append's refusal.
+- A repeat answers "it is there", after which the source may be purged. So it rereads the rows first.
+- A join of both sidebands has no original bits, and is refused.
+
+## Expiry
+
+- The record alone says when. A timer that is put off for a job or a join moves only its key, since rewriting the record would make a long seal lose its race again and again. The delay is a quarter of the time overdue, up to an hour.
+- `NAME@VERSION` means one version, as in `drop`, though for the rest of `set` it means the signal. The other reading would delete a good result along with a bad one.
+- A restore with loss may have forgotten `--keep forever`, so it clears every expiry. A first idea was to compare a timer's revision with the restore's when it fires. A restore renumbers all keys, so that can't work.
+
+## Last use
+
+A job writes it in the transaction that queues it. Reads are noted in memory and saved at the next tick, once a minute for each node and version.
+Writing it only with pins would have cost no commits, but short reads take no pin.
