@@ -32,3 +32,4 @@ An extract is the first recording with sources. Everything that took `Made == ni
 
 A job writes it in the transaction that queues it. Reads are noted in memory and saved at the next tick, once a minute for each node and version.
 Writing it only with pins would have cost no commits, but short reads take no pin.
+It costs the catalog one more key for each input of a job (18 to 19 for a tiny one), one for each purged version, and that commit after a read.

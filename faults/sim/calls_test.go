@@ -89,7 +89,7 @@ func (m *meter) hear(s step, request any) {
 	if call.byCollector() && !repeated { // a node does look for itself now and then, as when its scrubber meets a file that is just going
 		return
 	}
-	if call.node == m.node && !m.replied {
+	if call.node == m.node && !m.replied && call.name != "commit:table.used" { // which is made at the next tick, however soon that is
 		account = &m.bill.own
 	}
 	txn, _ := request.(*pb.TxnRequest)
@@ -203,34 +203,34 @@ func TestWhatEachRequestCostsTheCatalog(t *testing.T) {
 		expect("a node's first batch", cost{3, 1, 3}, unmeasured, batch(0))
 		expect("its next", cost{1, 1, 3}, unmeasured, batch(1))
 		expect("the close", cost{7, 1, 11}, cost{10, 2, 7}, func() { must(c.CloseIngest(ctx, "one")) })
-		expect("a read", cost{2, 0, 0}, cost{}, func() { read(input.Signal) })
+		expect("a read", cost{2, 0, 0}, cost{0, 1, 2}, func() { read(input.Signal) })
 		expect("a description by name", cost{2, 0, 0}, cost{}, func() { must(c.Info(ctx, input.Name)) })
 		expect("a listing", cost{2, 0, 0}, cost{}, func() {
 			for s, err := range c.List(ctx, client.ListRequest{}) {
 				must(s, err)
 			}
 		})
-		expect("a tiny job", cost{3, 2, 18}, cost{7, 1, 4}, run(client.JobRequest{Into: "r"}))
+		expect("a tiny job", cost{3, 2, 19}, cost{7, 1, 4}, run(client.JobRequest{Into: "r"}))
 		for range 3 {
-			expect("one whose result's name is in use", cost{3, 2, 17}, cost{7, 2, 8}, run(client.JobRequest{Into: "r"}))
+			expect("one whose result's name is in use", cost{3, 2, 18}, cost{7, 2, 8}, run(client.JobRequest{Into: "r"}))
 		}
-		expect("a read of its result", cost{3, 0, 0}, cost{}, func() {
+		expect("a read of its result", cost{3, 0, 0}, cost{0, 1, 2}, func() {
 			info, err := c.Info(ctx, "r")
 			must(info, err)
 			read(info.Signal)
 		})
 		expect("a check of its copies", cost{3, 1, 2}, cost{5, 1, 2}, func() { must(c.Check(ctx, "r")) })
-		expect("a drop of an old result", cost{3, 1, 8}, cost{2, 3, 16}, func() { must(c.Drop(ctx, "r@1")) })
-		expect("a purge of the latest", cost{5, 1, 8}, cost{2, 3, 16}, func() { must(c.Purge(ctx, "r@4")) })
-		expect("a job on every node", cost{3, 2, 18}, cost{7, 2, 8}, run(client.JobRequest{Into: "wide", Method: "transpose", Width: len(k.all())}))
-		expect("its drop", cost{3, 1, 8}, cost{2, 3, 16}, func() { must(c.Drop(ctx, "wide")) })
+		expect("a drop of an old result", cost{3, 1, 8}, cost{2, 3, 17}, func() { must(c.Drop(ctx, "r@1")) })
+		expect("a purge of the latest", cost{5, 1, 8}, cost{2, 3, 17}, func() { must(c.Purge(ctx, "r@4")) })
+		expect("a job on every node", cost{3, 2, 19}, cost{7, 2, 8}, run(client.JobRequest{Into: "wide", Method: "transpose", Width: len(k.all())}))
+		expect("its drop", cost{3, 1, 8}, cost{2, 3, 17}, func() { must(c.Drop(ctx, "wide")) })
 		m.measure(func() {
 			for range 20 {
 				run(client.JobRequest{Into: "many"})()
 			}
 		}, quiet)
-		expect("a drop of twenty results", cost{5, 1, 65}, cost{2, 3, 149}, func() { must(c.Drop(ctx, "many")) })
+		expect("a drop of twenty results", cost{5, 1, 65}, cost{2, 3, 169}, func() { must(c.Drop(ctx, "many")) })
 		expect("a drop of a recording", cost{3, 1, 8}, cost{}, func() { must(c.Drop(ctx, "one")) })
-		expect("its purge", cost{5, 1, 9}, cost{7, 4, 23}, func() { must(c.Purge(ctx, "one")) })
+		expect("its purge", cost{5, 1, 9}, cost{7, 4, 24}, func() { must(c.Purge(ctx, "one")) })
 	})
 }

@@ -5,6 +5,7 @@ from datetime import datetime
 
 import numpy as np
 import pytest
+from conftest import BINARY
 
 import chirpdb
 
@@ -39,7 +40,9 @@ def wait_for(condition):
         time.sleep(0.1)
 
 
-def test_a_recording_expires_into_the_trash(db, cluster, name, noise):
+def test_a_recording_expires_into_the_trash(db, cluster, name, noise, monkeypatch):
+    monkeypatch.setenv("CHIRPDB_COMMAND", str(BINARY))
+
     def days_kept():
         info = db.info(name)
         if "expires" not in info:
