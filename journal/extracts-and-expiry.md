@@ -33,3 +33,17 @@ An extract is the first recording with sources. Everything that took `Made == ni
 A job writes it in the transaction that queues it. Reads are noted in memory and saved at the next tick, once a minute for each node and version.
 Writing it only with pins would have cost no commits, but short reads take no pin.
 It costs the catalog one more key for each input of a job (18 to 19 for a tiny one), one for each purged version, and that commit after a read.
+
+## Measured
+
+Three nodes on three cores of a busy machine, three runs each, from a start that is not on a byte.
+
+| Seconds | 2-bit | 8-bit |
+|---|---|---|
+| 1 MiB, by the command | 0.060 to 0.068 | 0.040 to 0.090 |
+| 1 MiB, from Python | 0.029 to 0.101 | 0.018 to 0.028 |
+| 1 MiB, by `chirpdb sql` | 0.055 to 0.079 | 0.044 to 0.052 |
+| 256 MiB | 0.84 to 1.25 | 0.72 to 1.17 |
+| Its ingest, once | 1.17 | 1.75 |
+
+Three 2-bit bursts had fluences of 0.59, 2.96 and 23.51 in the recording, and the same in their extracts. The scenario `extract` passed 543 simulated cases, of which 499 met a fault.
