@@ -10,7 +10,7 @@ import (
 
 // jobFlagGroups is the order of a job's flags in its help, with the common ones first.
 var jobFlagGroups = []struct{ title, names string }{
-	{"Common flags", "dm response output channels average sigma max-width into keep explain detach"},
+	{"Common flags", "dm response taps output channels average sigma max-width into keep explain detach"},
 	{"Folding", "period polyco predictor par pulsar site bins subint turns"},
 	{"A part of the signal", "from duration band so-far"},
 	{"Interference", "zap-band zap-time sk zap-by zero-dm keep-interference"},

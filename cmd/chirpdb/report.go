@@ -81,7 +81,9 @@ func madeText(p *api.Provenance) string {
 	if samples := p.Request.InputSamples; samples > 0 {
 		text += fmt.Sprintf(", as far as sample %d", samples)
 	}
-	if p.Response.Name != "" {
+	if p.Request.Taps != "" {
+		text += fmt.Sprintf(" with the taps %s", p.Response)
+	} else if p.Response.Name != "" {
 		text += fmt.Sprintf(" with the response %s", p.Response)
 	}
 	if args.Edges != "" && len(args.DMs) > 0 {

@@ -18,7 +18,7 @@ import (
 func init() {
 	root.AddCommand(
 		transformCommand(recipe.Dedisperse, "dedisperse NAME... --dm X[,X...]", "Remove dispersion coherently"),
-		transformCommand(recipe.Filter, "filter NAME... --response SIGNAL", "Multiply a signal's spectrum by a stored frequency response"),
+		transformCommand(recipe.Filter, "filter NAME... (--response SIGNAL | --taps SIGNAL)", "Filter a signal by a stored frequency response or impulse response"),
 		transformCommand(recipe.FFT, "fft NAME...", "Transform each stream: unscaled, in natural order"),
 		transformCommand(recipe.IFFT, "ifft NAME...", "Transform each stream back, with the 1/N"),
 	)
@@ -51,7 +51,7 @@ and --into, {source} stands for each input's SOURCE.`
 		}
 	}
 	if op == recipe.Filter {
-		require(cmd, "response")
+		cmd.MarkFlagsOneRequired("response", "taps")
 	}
 	f.BoolVar(&s.explain, "explain", false, "show the plans and their prices, and run nothing")
 	f.BoolVar(&s.detach, "detach", false, "print the job's ID, or the label of several, and don't wait")

@@ -37,6 +37,15 @@ type JobRequest struct {
 	SecondCopy string `json:"second_copy,omitempty"`
 }
 
+// SetSecondInput names a version for a filter's taps, if it has those, and otherwise for its response.
+func (r *JobRequest) SetSecondInput(ref signal.Ref) {
+	if r.Taps != "" {
+		r.Taps = ref.String()
+	} else {
+		r.Response = ref.String()
+	}
+}
+
 // JobState is where a job is in its life.
 type JobState string
 

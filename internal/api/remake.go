@@ -24,7 +24,7 @@ func (s *Signal) RemakeRequest(describe func(signal.Ref) (Signal, error)) (JobRe
 	r, checksums := made.Request, map[signal.Ref]string{made.Input: made.InputChecksum}
 	r.Input, r.Into, r.Key = made.Input.String(), s.Name, ""
 	if made.Response.Name != "" {
-		r.Response, checksums[made.Response] = made.Response.String(), made.ResponseChecksum
+		checksums[made.Response] = made.ResponseChecksum
 	}
 	sources := map[signal.Ref]*Signal{}
 	for _, ref := range []signal.Ref{made.Input, made.Response} {
@@ -44,6 +44,9 @@ func (s *Signal) RemakeRequest(describe func(signal.Ref) (Signal, error)) (JobRe
 		return JobRequest{}, err
 	}
 	r.Args = made.Args().ToFoldAgain(sources[made.Input].Meta, s.Meta)
+	if made.Response.Name != "" {
+		r.SetSecondInput(made.Response)
+	}
 	if !s.Expires.IsZero() {
 		r.Keep = s.Expires.Sub(s.Created).Seconds()
 	}

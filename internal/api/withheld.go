@@ -65,6 +65,6 @@ func (j Job) ForOutsiders() Job {
 func (r JobResult) forOutsiders() JobResult { return JobResult{Signal: r.Signal, Version: r.Version} }
 
 func (r JobRequest) forOutsiders() JobRequest {
-	r.Args = recipe.Args{Op: r.Op, Output: r.Output, Bits: r.Bits, Definition: r.Definition}
+	r.Args = recipe.Args{Op: r.Op, Taps: r.Taps, Output: r.Output, Bits: r.Bits, Definition: r.Definition}
 	return r
 }

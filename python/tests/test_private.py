@@ -259,3 +259,13 @@ def test_private_samples_compute_as_any_array_does(db, name, noise, project):
     for compute in np.mean, np.std, np.argmax, np.shape, lambda x: np.divmod(x.real, 2), lambda x: x[:, 0].T @ x[:, 1]:
         assert_allclose(compute(fetched), compute(data), rtol=1e-5)
     assert type(fetched) is np.ndarray
+
+
+def test_private_taps_make_a_private_result(db, user, name, noise, project):
+    outsider = user("not_of_the_taps")
+    outsider.ingest(name, noise(64))
+    taps = db.ingest(f"{name}.taps", noise(4), project=project)
+    result = db.filter(name, taps=taps).result
+    for refused in lambda: outsider[result.ref][...], lambda: outsider.filter(name, taps=taps.ref):
+        with pytest.raises(chirpdb.Denied):
+            refused()

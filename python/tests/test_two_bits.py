@@ -96,3 +96,10 @@ def test_zeros_outside_a_files_gaps_do_not_become_a_level(db, recording, name, t
     np.load(tmp_path / "zeroed.npy", mmap_mode="r+")[150:160, 0, 0] = 0
     with pytest.raises(chirpdb.Error, match="none of the 2-bit levels"):
         db.ingest_files(f"{name}.file", tmp_path / "zeroed.npy")
+
+
+def test_taps_take_the_levels_that_follow_the_power(cluster, db, recording, name):
+    delayed = db.filter("two_bits", taps=db.ingest(name, np.eye(700, dtype=np.float32)[-1]), into=f"{name}.late").result
+    cluster.run("verify", delayed.ref)
+    plain = db.dedisperse("two_bits", 0, edges="wrap", into=f"{name}.plain").result
+    np.testing.assert_allclose(delayed[:], np.roll(plain[:], 699, axis=0), atol=1e-3)

@@ -97,17 +97,27 @@ func (s step) verify(t *testing.T, made link) error {
 	return report.Err()
 }
 
-func (s step) run(t *testing.T) link {
+func (s step) run(t *testing.T) link { return s.runBy(t, &method.All[1], 3) }
+
+// runBy returns the first result, by a method and about so many tasks.
+func (s step) runBy(t *testing.T, m *method.Method, tasks int) link {
 	t.Helper()
-	shape := flow.Shape{Tasks: 3, TaskMemory: 1 << 28}
+	shape := flow.Shape{Tasks: tasks, TaskMemory: 1 << 28}
 	for _, in := range s.inputs {
 		shape.Stored = append(shape.Stored, in.Boxes(50_000))
 	}
-	program, err := method.All[1].Program(s.Recipe, shape)
+	program, err := m.Program(s.Recipe, shape)
 	if err != nil {
 		t.Fatal(err)
 	}
-	out, err := flowtest.Run(program, s.inputs, []signal.Meta{s.Results[0].Meta}, flowtest.Tamper{})
+	var results []signal.Meta
+	for _, result := range s.Results {
+		results = append(results, result.Meta)
+	}
+	if s.Convolution != nil {
+		program = declaring{program}
+	}
+	out, err := flowtest.Run(program, s.inputs, results, flowtest.Tamper{})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -51,9 +51,10 @@ func (m *Method) Program(r *recipe.Recipe, shape flow.Shape) (flow.Program, erro
 		return m.searchProgram(r, shape)
 	}
 	return weight.Carrying(r, shape, func(shape flow.Shape) (flow.Program, error) {
-		program, err := view.Derotated(r.Derotation, shape, func(shape flow.Shape) (flow.Program, error) {
+		viewed := func(shape flow.Shape) (flow.Program, error) {
 			return view.Program(r.View, shape, func(shape flow.Shape) (flow.Program, error) { return zap.Program(r, shape, m.New) })
-		})
+		}
+		program, err := view.Convolved(r.Convolution, shape, func(shape flow.Shape) (flow.Program, error) { return view.Derotated(r.Derotation, shape, viewed) })
 		if err != nil {
 			return nil, err
 		}
@@ -68,9 +69,12 @@ func AnyWidth(r *recipe.Recipe) bool {
 		(r.View == nil || r.View.Narrowing == nil) && r.Args.Form() == packed.Default
 }
 
-// newSubbands picks between the programs for voltages and for finer channels.
+// newSubbands picks between the programs for plain taps, for finer channels and for voltages.
 func newSubbands(r *recipe.Recipe, shape flow.Shape) (flow.Program, error) {
-	if d := r.Results[0].Detection; d != nil && d.Frame > 1 {
+	switch d := r.Results[0].Detection; {
+	case d == nil && r.Convolution != nil && len(r.Args.DMs) == 0:
+		return newCopying(r, shape)
+	case d != nil && d.Frame > 1:
 		return fine.New(r, shape)
 	}
 	return subbands.New(r, shape)

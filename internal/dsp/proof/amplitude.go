@@ -36,7 +36,7 @@ type level [2]struct{ Energy, Values float64 }
 // must read the stored signal: what a view or a filter makes of samples that are too small may be all zeros.
 func WithAmplitudes(p flow.Program, r *recipe.Recipe) flow.Program {
 	stored, _ := r.Stored(r.Input.Range(0, 1))
-	floats := [2]bool{stored.Coding.Bits == 32, r.Response != nil && r.Response.Coding.Bits == 32}
+	floats := [2]bool{stored.Coding.Bits == 32, r.SecondInput() != nil && r.SecondInput().Coding.Bits == 32}
 	if !floats[0] && !floats[1] {
 		return p // whole numbers are never too small
 	}

@@ -33,7 +33,7 @@ func (r *Recipe) checkAxis() error {
 	// These are the times that the axis would have if no DM were moved.
 	unmoved := Range[int64]{0, r.samples()}
 	if r.Args.Edges == Trim {
-		clean := r.unspoilt()
+		clean, _ := r.unspoilt() // fitEdges has refused any failure
 		unmoved = Range[int64]{clean.From + head, clean.To - tail}
 	}
 	for i, moved := range moves {

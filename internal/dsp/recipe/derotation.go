@@ -1,7 +1,6 @@
 package recipe
 
 import (
-	"context"
 	"math"
 	"math/cmplx"
 	"slices"
@@ -39,9 +38,8 @@ type Derotation struct {
 	// FollowsPower says that the stored samples first take levels that follow their power.
 	FollowsPower bool
 
-	circular  bool    // the feeds are
-	hand      float64 // -1 if they are swapped
-	losesEnds bool    // the spoilt samples at the ends are gaps
+	circular bool    // the feeds are
+	hand     float64 // -1 if they are swapped
 }
 
 // Halo returns how many taps lie on each side of the middle one.
@@ -58,7 +56,7 @@ func (d *Derotation) Taper(distance int64) float64 {
 // Source returns the stored samples of the blocks that give a box.
 func (d *Derotation) Source(box signal.Box) signal.Box {
 	from, to := box.From/d.Hop()*d.Hop()-d.Halo(), ((box.To-1)/d.Hop()+1)*d.Hop()+d.Halo()
-	return storedBox(bothPols(box), from, to, d.Stored, d.FollowsPower)
+	return storedBox(wholeChannels(box, 2), from, to, d.Stored, d.FollowsPower)
 }
 
 func forChannel(values []float64, channel int, usual float64) float64 {
@@ -145,86 +143,4 @@ func (r *Recipe) derotate() error {
 	}
 	r.Derotation, r.Input = d, d.Meta
 	return nil
-}
-
-// spoilt returns the Derotation's Spoilt in the Input's samples, or 0.
-func (r *Recipe) spoilt() int64 {
-	if r.Derotation == nil {
-		return 0
-	}
-	return int64(math.Ceil(float64(r.Derotation.Spoilt) * (r.Input.Rate / r.Derotation.Stored.Rate)))
-}
-
-// unspoilt returns the transform's samples that take nothing from beyond the stored signal's ends.
-func (r *Recipe) unspoilt() Range[int64] {
-	spoilt := (r.spoilt() + r.Step() - 1) / r.Step()
-	if spoilt == 0 {
-		return Range[int64]{0, r.samples()}
-	}
-	end := int64(math.Round(r.Derotation.Stored.Seconds() * r.rate()))
-	return Range[int64]{max(0, spoilt-r.cutOff()), min(end-spoilt-r.cutOff(), r.samples())}
-}
-
-// loseSpoiltEnds gives no weight to the spoilt samples at the ends, if a job that detects keeps them.
-func (r *Recipe) loseSpoiltEnds() error {
-	if r.spoilt() == 0 || r.Args.Edges == Trim || !r.StoresWeights() || r.checkUnmoved() != nil {
-		return nil
-	}
-	r.Derotation.losesEnds = true
-	return r.weigh(noGaps)
-}
-
-// withGaps returns the filter for a stored signal that has gaps, and a reader of the filtered signal's.
-// A gap in one polarisation spoils both.
-func (d Derotation) withGaps(stored signal.GapReader) (*Derotation, signal.GapReader, error) {
-	whole := d.Meta.Range(0, d.Meta.Samples)
-	sweeps, err := Sweeps(d.Meta, whole)
-	if d.Spoilt == 0 || sweeps.hides(d.Spoilt) {
-		sweeps = nil
-	}
-	filtered := func(ctx context.Context, box signal.Box) (gaps []signal.Gap, _ error) {
-		near := bothPols(box)
-		if head, tail := sweeps.Reach(); d.Spoilt > 0 {
-			near = signal.Box{Stream: near.Stream, Streams: near.Streams, From: box.From - d.Spoilt - head, To: box.To + d.Spoilt + tail}
-		}
-		found, err := stored(ctx, near)
-		if d.losesEnds {
-			found = append(found, signal.Gap{Streams: whole.Streams}, signal.Gap{Streams: whole.Streams, From: whole.To, To: whole.To})
-		}
-		for _, g := range found {
-			both := bothPols(g.Box())
-			g.Stream, g.Streams, g.Alternate = both.Stream, both.Streams, false
-			parts := unswept(g, sweeps)
-			for i := range parts {
-				if g := &parts[i]; d.Spoilt > 0 && !g.Swept {
-					g.From, g.To = max(0, g.From-d.Spoilt), min(g.To+d.Spoilt, whole.To)
-				}
-			}
-			gaps = signal.ClipGaps(gaps, parts, box)
-		}
-		return signal.MergeGaps(gaps), err
-	}
-	if d.Spoilt > 0 {
-		d.Lost = filtered
-	}
-	return &d, filtered, err
-}
-
-// unswept returns a gap in both polarisations as it is or, given its sweeps, as all the samples that it touches in each channel.
-func unswept(g signal.Gap, sweeps *Chirps) (parts []signal.Gap) {
-	if !g.Swept || sweeps == nil {
-		return []signal.Gap{g}
-	}
-	for stream := g.Stream; stream < g.Stream+g.Streams; stream += 2 {
-		c := sweeps.At(stream / 2)
-		parts = append(parts, signal.Gap{Stream: stream, Streams: 2, From: g.From - c.Shift - c.Tail, To: g.To - c.Shift + c.Head, Inherited: true})
-	}
-	return parts
-}
-
-func bothPols(box signal.Box) signal.Box {
-	end := (box.Stream + box.Streams + 1) / 2 * 2
-	box.Stream = box.Stream / 2 * 2
-	box.Streams = end - box.Stream
-	return box
 }

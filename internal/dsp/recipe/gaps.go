@@ -38,10 +38,8 @@ func (r *Recipe) weigh(gaps signal.GapReader) (err error) {
 		return err
 	}
 	r.remembering() // afresh
-	if r.Derotation != nil {
-		if r.Derotation, gaps, err = r.Derotation.withGaps(gaps); err != nil {
-			return err
-		}
+	if gaps, err = r.spoil(gaps); err != nil {
+		return err
 	}
 	if r.Gaps = gaps; r.View != nil {
 		r.Gaps = r.View.Gaps(gaps)

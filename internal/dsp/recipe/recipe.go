@@ -30,6 +30,9 @@ type Args struct {
 	Edges     string `json:"edges,omitempty" for:"dedisperse filter" help:"[how] to treat the ends: trim, pad or wrap (default trim, and wrap without a DM)"`
 	Reference string `json:"reference,omitempty" for:"dedisperse filter search" help:"the [frequency] that is not delayed: band (the default), channel, or MHz" search:"time the pulses at this [frequency]: band (its centre, the default), or MHz"`
 
+	// Taps names the job's second input, as a request's Response otherwise does. A recipe asks only whether it is set.
+	Taps string `json:"taps,omitempty" for:"filter" help:"in place of a response, the [signal] that holds an impulse response; tap 0 has no delay"`
+
 	Selection
 	Interference
 	Searching
@@ -81,9 +84,11 @@ type Recipe struct {
 	View  *View
 	// Derotation, unless it is nil, comes before the View, which takes its output for the stored signal.
 	Derotation *Derotation
-	Response   *signal.Meta // of Length samples, for Filter
-	Length     int64
-	Results    []Result // one for each DM and pulsar
+	// Convolution does likewise, and there is never both.
+	Convolution *Convolution
+	Response    *signal.Meta // of Length samples, for a Filter with no Convolution
+	Length      int64
+	Results     []Result // one for each DM and pulsar
 	// Search is nil unless the job is one. Its only result then has only a Meta, and all the rest is there.
 	Search *PulseSearch
 	// Realigned says that the request had no DM, and Args has the input's: see keepReference.
@@ -103,6 +108,7 @@ type Recipe struct {
 	// pulsars has the arguments of each, if there are several. Args then has the first one's, with the DMs of all.
 	pulsars   []Args
 	alignment *alignment // of every result's Chirps; nil until the first is made
+	losesEnds bool       // the samples that a short filter spoils at the ends are gaps
 	stretch   [2]int64   // of y, outside which nothing is kept
 	// whole is the recipe of which this is one step, if it is: see Whole.
 	whole       *Recipe
@@ -115,9 +121,14 @@ func (r *Recipe) Halved() bool { return !r.Input.Coding.Complex && len(r.Args.DM
 
 // ResponseStream returns the stream of the stored response that multiplies a
 // stream of the input. Its samples, real or complex, are bins in natural order.
-func (r *Recipe) ResponseStream(stream int) int {
-	channel, pol := stream/r.Input.NPol, stream%r.Input.NPol
-	return channel%r.Response.NChan*r.Response.NPol + pol%r.Response.NPol
+func (r *Recipe) ResponseStream(stream int) int { return sharedStream(*r.Response, r.Input, stream) }
+
+// SecondInput describes the job's stored response or taps. It is nil if there are neither.
+func (r *Recipe) SecondInput() *signal.Meta {
+	if r.Convolution != nil {
+		return &r.Convolution.Taps
+	}
+	return r.Response
 }
 
 // Result is one signal that a job makes.

@@ -11,13 +11,16 @@ import (
 )
 
 // Resolve checks a request against its input, and fixes its answer. The
-// response is nil unless the job is a filter. Every error is errs.Invalid.
+// response is nil unless the job is a filter, and describes its taps if it names those. Every error is errs.Invalid.
 //
 // Resolve gives the same recipe on every machine, and the same again when
 // given the recipe's own Args, unless it folds several pulsars.
 func Resolve(args Args, input signal.Meta, response *signal.Meta) (*Recipe, error) {
 	if input.Kind.FromSearch() || response != nil && response.Kind.FromSearch() {
 		return nil, errs.Invalid.Errorf("no job takes a search's table of pulses or its series: export that, or use the recording that was searched")
+	}
+	if args.Op != Filter && args.Taps != "" {
+		return nil, errs.Invalid.Errorf("%s takes no taps: use filter", args.Op)
 	}
 	if args.Op == Search {
 		return resolveSearch(args, input, response)
@@ -36,7 +39,7 @@ func resolveEdges(args Args, input signal.Meta, response *signal.Meta) (*Recipe,
 		return nil, err
 	}
 	r := &Recipe{Args: args, pulsars: pulsars, Input: input, Response: response}
-	return r.complete(r.derotate, r.selectBand, r.checkInput, r.checkDetection, r.keepReference, r.checkChannels, r.selectTime, r.checkVolume, r.makeResults, r.fitEdges, r.checkAxis)
+	return r.complete(r.convolve, r.derotate, r.selectBand, r.checkInput, r.checkDetection, r.keepReference, r.checkChannels, r.selectTime, r.checkVolume, r.makeResults, r.fitEdges, r.checkAxis)
 }
 
 func (r *Recipe) complete(steps ...func() error) (*Recipe, error) {
@@ -179,10 +182,9 @@ func (r *Recipe) fitEdges() error {
 	mostPadding := min(max(16*n, 1<<24), MaxLength-n)
 	need, clean := n, Range[int64]{0, n}
 	if r.Args.Edges == Trim {
-		clean = r.unspoilt()
-	}
-	if clean.From >= clean.To {
-		return errs.Invalid.Errorf("this --rm and --feed-delay spoil %d samples at each end of the signal, so none would be clean: use a longer recording or stretch, or --edges pad", r.spoilt())
+		if clean, err = r.unspoilt(); err != nil {
+			return err
+		}
 	}
 	usable := clean.To - clean.From
 	for i := range r.Results {
@@ -228,7 +230,7 @@ func (r *Recipe) keep(result *Result, from, to int64) error {
 	if from, to = max(from, r.stretch[0]), min(to, r.stretch[1]); from >= to {
 		return errs.Invalid.Errorf("the selected stretch lies within a sweep of the signal's end, so no sample would be clean: move --from, or keep polluted samples with --edges pad")
 	}
-	if from != 0 {
+	if from != 0 && positive(r.Input.Rate) { // taps need no rate
 		result.Meta.Start = r.Input.Start.AddSamples(from, r.rate())
 	}
 	result.First, result.Samples, result.Meta.Samples = from, to-from, to-from

@@ -7,18 +7,28 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 )
 
+// shares reports whether a response or some taps have a signal's channels or one for all, and likewise its polarisations.
+func shares(h, in signal.Meta) bool {
+	return (h.NChan == 1 || h.NChan == in.NChan) && (h.NPol == 1 || h.NPol == in.NPol)
+}
+
+// sharedStream returns their stream for one of the signal's.
+func sharedStream(h, in signal.Meta, stream int) int {
+	return stream/in.NPol%h.NChan*h.NPol + stream%in.NPol%h.NPol
+}
+
 func (r *Recipe) checkResponse() error {
 	h, in := r.Response, r.Input
 	switch {
 	case r.Args.Op != Filter && h != nil:
 		return errs.Invalid.Errorf("%s takes no stored response: use filter", r.Args.Op)
-	case r.Args.Op != Filter:
+	case r.Args.Op != Filter, r.Convolution != nil:
 		return nil
 	case h == nil:
-		return errs.Invalid.Errorf("filter needs a frequency response: ingest one and name it with --response")
+		return errs.Invalid.Errorf("filter needs a frequency response or taps: ingest either, and name it with --response or --taps")
 	case h.Samples != r.Length:
 		return errs.Invalid.Errorf("the response has %d bins and the transform has %d: give one value for each bin, in the order of numpy.fft.fft", h.Samples, r.Length)
-	case h.NChan != 1 && h.NChan != in.NChan, h.NPol != 1 && h.NPol != in.NPol:
+	case !shares(*h, in):
 		return errs.Invalid.Errorf("the response has %d channels and %d polarisations, and the signal %d and %d: each count must be the signal's, or 1 to share the response", h.NChan, h.NPol, in.NChan, in.NPol)
 	case r.Args.Definition == FirstDefinition:
 		return nil

@@ -228,6 +228,11 @@ func (r *Recipe) Stored(box signal.Box) (signal.Meta, signal.Box) {
 	if d := r.Derotation; d != nil {
 		return d.Stored, d.Source(box)
 	}
+	if c := r.Convolution; c != nil {
+		sources := c.Sources(box)
+		sources[0].To = max(sources[0].To, sources[len(sources)-1].To)
+		return c.Stored, sources[0]
+	}
 	return stored, box
 }
 
@@ -245,7 +250,9 @@ func (r *Recipe) selectBand() (err error) {
 	if r.View, err = r.Args.ViewOf(r.Input); err != nil {
 		return err
 	}
-	if n := r.View.Narrowing; n != nil {
+	if n := r.View.Narrowing; n != nil && r.Convolution != nil {
+		return errs.Invalid.Errorf("--taps can't be used with a --band within one channel: filter to voltages, and give the band to a second job")
+	} else if n != nil {
 		n.FollowsPower = r.FollowsPower()
 	}
 	r.Input = r.View.Meta

@@ -220,7 +220,7 @@ func (r *Recipe) zap() (err error) {
 }
 
 func (r *Recipe) listTimes() error {
-	stored, first, ringing := r.Input, 0.0, float64(r.spoilt())
+	stored, first, ringing := r.Input, 0.0, 0.0
 	if v := r.View; v != nil {
 		stored, first = v.Stored, float64(v.First)
 		if v.Narrowing != nil {
@@ -235,11 +235,16 @@ func (r *Recipe) listTimes() error {
 	storedSample := func(seconds float64) int64 {
 		return int64(max(0, min(math.Round(seconds*stored.Rate), float64(stored.Samples))))
 	}
+	early, late := r.spoilt()
+	before, after := float64(early), float64(late)
 	for _, s := range seconds {
-		if from, to := sample(s.From, -ringing), sample(s.To, ringing); from < to && s.To > 0 && s.From < stored.Seconds() {
+		if end := sample(min(s.To-stored.Seconds(), 0), after); r.spoiling().wraps && end > 0 && s.To > 0 && s.From < stored.Seconds() {
+			r.Zap.Times, r.Zap.Breaks = append(r.Zap.Times, Range[int64]{0, end}), append(r.Zap.Breaks, Range[int64]{0, end})
+		}
+		if from, to := sample(s.From, -before-ringing), sample(s.To, after+ringing); from < to && s.To > 0 && s.From < stored.Seconds() {
 			r.Zap.Times = append(r.Zap.Times, Range[int64]{from, to})
 		}
-		if from, to := sample(s.From, -float64(r.spoilt())), sample(s.To, float64(r.spoilt())); from < to {
+		if from, to := sample(s.From, -before), sample(s.To, after); from < to {
 			r.Zap.Breaks = append(r.Zap.Breaks, Range[int64]{from, to})
 		}
 		if from, to := storedSample(s.From), storedSample(s.To); from < to && r.Args.Definition >= strictDefinition {

@@ -45,7 +45,7 @@ func (j *job) verify(ctx context.Context, stored Reader) (Report, error) {
 	if err := j.run(ctx, j.compareWith(j.stored)); err != nil {
 		return Report{}, err
 	}
-	for _, step := range []func(context.Context) error{j.measureChannel, j.compareCarried, j.compareGaps} {
+	for _, step := range []func(context.Context) error{j.measureUnconvolved, j.measureChannel, j.compareCarried, j.compareGaps} {
 		if err := step(ctx); err != nil {
 			return Report{}, err
 		}
@@ -70,19 +70,9 @@ func (j *job) channelLevel(ctx context.Context, box signal.Box) (float64, error)
 		return 0, nil
 	}
 	stored, box := j.recipe.Stored(box)
-	var energy float64
-	for stream := box.Stream; stream < box.Stream+box.Streams; stream++ {
-		err := j.chunks(ctx, box.Len(), 1, func(ctx context.Context, from int64, values []complex128) error {
-			err := decode(ctx, j.input, stored.Coding, streamBox(stream, box.From+from, values), values)
-			j.addEnergy(&energy, values)
-			return err
-		})
-		if err != nil {
-			return 0, fmt.Errorf("reading the input: %w", err)
-		}
-	}
+	energy, err := j.storedEnergy(ctx, stored, box)
 	// Noise keeps its level, so this is what a channel of noise would give the band.
-	return energy / float64(box.Len()) * 2 / float64(stored.Coding.Values()), nil
+	return energy / float64(box.Len()) * 2 / float64(stored.Coding.Values()), err
 }
 
 // scale returns the square of the norm against which the error is measured.

@@ -13,7 +13,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 )
 
-// storedSource returns one stream of the stored signal, after any derotation.
+// storedSource returns one stream of the stored signal, after any derotation or taps.
 func (j *job) storedSource(stream int) source {
 	stored, _ := j.recipe.Stored(j.recipe.Input.Range(0, 1))
 	raw := func(stream int) source {
@@ -28,7 +28,9 @@ func (j *job) storedSource(stream int) source {
 		}
 	}
 	d := j.recipe.Derotation
-	if d == nil {
+	if j.recipe.Convolution != nil {
+		return j.convolved(raw(stream), stream)
+	} else if d == nil {
 		return raw(stream)
 	}
 	// Its transforms are twice as long as the methods', and lie on no grid.

@@ -72,7 +72,7 @@ func (j *job) readInGroups() {
 		inputs, outputs = r.Input.NPol, d.Frame*m.NPol
 	}
 	j.input = j.inGroups(j.input, r.Reads(), stored.Coding, inputs)
-	if h := r.Response; h != nil {
+	if h := r.SecondInput(); h != nil {
 		j.response = j.inGroups(j.response, h.Range(0, h.Samples), h.Coding, h.NPol)
 	}
 	if j.stored == nil {

@@ -51,15 +51,20 @@ func (j *job) responseSource(stream int) source {
 		if err := decode(ctx, j.response, j.recipe.Response.Coding, box, dst); err != nil {
 			return fmt.Errorf("reading the response: %w", err)
 		}
-		var peak float64
-		for _, v := range dst {
-			peak = max(peak, power(v))
-		}
-		j.mu.Lock()
-		defer j.mu.Unlock()
-		j.responsePeak = max(j.responsePeak, peak)
+		j.notePeak(dst)
 		return nil
 	}
+}
+
+// notePeak raises the response's peak to that of some of its bins.
+func (j *job) notePeak(bins []complex128) {
+	var peak float64
+	for _, v := range bins {
+		peak = max(peak, power(v))
+	}
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.responsePeak = max(j.responsePeak, peak)
 }
 
 func streamBox(stream int, from int64, values []complex128) signal.Box {

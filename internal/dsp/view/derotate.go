@@ -35,12 +35,9 @@ func Derotated(d *recipe.Derotation, shape flow.Shape, build func(flow.Shape) (f
 		}
 		return taper
 	})
-	if len(shape.Stored) > 0 && slices.ContainsFunc(shape.Stored[0], func(b signal.Box) bool { return b.Stride != 0 }) {
+	if len(shape.Stored) > 0 && slices.ContainsFunc(shape.Stored[0], isStripe) {
 		shape.Stored = slices.Clone(shape.Stored) // each stripe would filter every block again
-		shape.Stored[0] = nil
-		for from, each := int64(0), d.Hop()*max(1, narrowPiece/d.Block/int64(d.Meta.Streams())); from < d.Meta.Samples; from += each {
-			shape.Stored[0] = append(shape.Stored[0], d.Meta.Range(from, min(from+each, d.Meta.Samples)))
-		}
+		shape.Stored[0] = onGrid(d.Meta, d.Hop(), d.Block, d.Meta.Streams())
 	}
 	if shape.TaskMemory > 0 {
 		if shape.TaskMemory -= p.scratchBytes(); shape.TaskMemory <= 0 {
@@ -52,6 +49,19 @@ func Derotated(d *recipe.Derotation, shape flow.Shape, build func(flow.Shape) (f
 		return nil, err
 	}
 	return p, nil
+}
+
+func isStripe(b signal.Box) bool { return b.Stride != 0 }
+
+// onGrid cuts a signal into boxes of whole blocks, which have at most so many streams.
+func onGrid(m signal.Meta, hop, block int64, streams int) (boxes []signal.Box) {
+	streams = min(streams, m.Streams())
+	for from, each := int64(0), hop*max(1, narrowPiece/block/int64(streams)); from < m.Samples; from += each {
+		for stream := 0; stream < m.Streams(); stream += streams {
+			boxes = append(boxes, signal.Box{Stream: stream, Streams: min(streams, m.Streams()-stream), From: from, To: min(from+each, m.Samples)})
+		}
+	}
+	return boxes
 }
 
 func (p derotated) spectrumBytes() int { return fft.RowSize(int(p.Block)) * fft.VecBytes }
@@ -143,10 +153,15 @@ func (e *derotator) Read(ctx context.Context, read flow.Read, dst []byte) error 
 			}
 		}
 	}
-	if e.p.Lost == nil {
+	return clearLost(ctx, e.p.Lost, box, dst, size)
+}
+
+// clearLost sets a box's samples, of some size, to zero in the gaps that are not swept, unless their reader is nil.
+func clearLost(ctx context.Context, lost signal.GapReader, box signal.Box, dst []byte, size int64) error {
+	if lost == nil {
 		return nil
 	}
-	gaps, err := e.p.Lost(ctx, box)
+	gaps, err := lost(ctx, box)
 	for _, g := range gaps {
 		if !g.Swept {
 			g.Clear(dst, box, size)

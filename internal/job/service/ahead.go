@@ -16,7 +16,7 @@ func (s *Service) keysOfDraft(user string, request api.JobRequest) []string {
 	if err != nil {
 		return nil
 	}
-	signals := []string{request.Input, request.Response}
+	signals := inputNames(request)
 	if args := request.Canonical(); len(args.DMs) <= version.MostGuessed {
 		for i := range max(1, len(args.DMs)) {
 			signals = append(signals, resultName(request.Into, input.Name, args, i, user))

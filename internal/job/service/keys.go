@@ -58,12 +58,12 @@ func hasRead(job *api.Job, v api.Signal) bool {
 	return slices.Contains(job.Refs, v.Ref())
 }
 
-// inputNames returns the signal that a request names, and then any response.
+// inputNames returns the signal that a request names, and then any response or taps.
 func inputNames(request api.JobRequest) []string {
-	if request.Response == "" {
-		return []string{request.Input}
+	if second := cmp.Or(request.Response, request.Taps); second != "" {
+		return []string{request.Input, second}
 	}
-	return []string{request.Input, request.Response}
+	return []string{request.Input}
 }
 
 func (s *Service) jobOfKey(ctx context.Context, caller api.Caller, key string) (api.Job, error) {

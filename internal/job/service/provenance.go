@@ -85,7 +85,7 @@ func (r *record) provenance(problem *worker.Problem, i int, name string) api.Pro
 	if len(r.Refs) > 1 {
 		response = &problem.Inputs[1].Signal
 		made.Response, made.ResponseChecksum = r.Refs[1], response.Checksum
-		made.Request.Response = made.Response.String()
+		made.Request.SetSecondInput(made.Response)
 	}
 	made.InputDigest = api.HiddenDigest(made.Request.Args, &problem.Inputs[0].Signal, response)
 	return made

@@ -205,6 +205,9 @@ func (s *Service) openInputs(ctx context.Context, caller api.Caller, request api
 	if !(request.Checkpoint >= 0) || math.IsInf(request.Checkpoint, 0) {
 		return nil, errs.Invalid.Errorf("--checkpoint must be a positive number of seconds")
 	}
+	if request.Response != "" && request.Taps != "" {
+		return nil, errs.Invalid.Errorf("there is both a response and taps: give one, and filter the result by the other")
+	}
 	var inputs []*read.Snapshot
 	for _, name := range inputNames(request) {
 		input, err := s.Store.Peek(ctx, name)
@@ -223,7 +226,7 @@ func (s *Service) openInputs(ctx context.Context, caller api.Caller, request api
 func takeSoFar(ctx context.Context, request api.JobRequest, inputs []*read.Snapshot) error {
 	switch input := inputs[0]; {
 	case len(inputs) > 1 && inputs[1].Open:
-		return errs.Invalid.Errorf("%s is still being ingested: finish the ingest, or name an earlier version", request.Response)
+		return errs.Invalid.Errorf("%s is still being ingested: finish the ingest, or name an earlier version", inputNames(request)[1])
 	case request.SoFar || request.InputSamples != 0:
 		return input.EndAt(ctx, cmp.Or(request.InputSamples, input.Samples))
 	case input.Open:

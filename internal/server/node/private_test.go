@@ -140,6 +140,7 @@ var tableArguments = map[string]string{"power": "('SIGNAL', 1)", "near": "('0,0'
 // statementAudiences has the statements that name a signal or a project.
 var statementAudiences = map[string]audience{
 	"FFT SIGNAL": readers, "IFFT SIGNAL": readers, "DEDISPERSE SIGNAL WITH (dm = 0)": readers, "EXPLAIN FFT SIGNAL": readers,
+	"FILTER public WITH (taps = SIGNAL)":     readers,
 	"FILTER public WITH (response = SIGNAL)": readers, "FFT (SELECT 'SIGNAL')": readers, "SEARCH SIGNAL WITH (dm = 0)": readers,
 	"EXTRACT SIGNAL": readers,
 

@@ -44,6 +44,8 @@ func (s site) jobs(t *testing.T) {
 	db.rows(`FILTER x WITH (response = h) INTO y`)
 	db.expect("2 4 6 8", `SELECT string_agg(round(re)::text, ' ') FROM samples('y')`)
 	db.expect("filter x 1 h@1", `SELECT op, input, input_version, response FROM versions WHERE name = 'y'`)
+	db.rows(`FILTER x WITH (taps = h, edges = pad) INTO summed`)
+	db.expect("2 6 12 20", `SELECT string_agg(round(re)::text, ' ') FROM samples('summed')`)
 }
 
 func (s site) views(t *testing.T) {

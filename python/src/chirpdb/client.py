@@ -542,13 +542,13 @@ class Client:
     def filter(
         self,
         signal: str | Signal,
-        response: str | Signal,
+        response: str | Signal | None = None,
         dm: DMs | None = None,
         *,
         progress: Progress = None,
         **options: Unpack[JobOptions],
     ) -> Job:
-        """Compute ifft(fft(signal) * response), dedispersed too if there is a DM, and wait for the commit."""
+        """Compute ifft(fft(signal) * response), or convolve with `taps`, then remove any DM. Wait for the commit."""
         return self.submit("filter", signal, dm=dm, response=response, **options).wait(progress)
 
     def fft(self, signal: str | Signal, *, progress: Progress = None, **options: Unpack[JobOptions]) -> Job:

@@ -43,6 +43,8 @@ class JobOptions(TypedDict, total=False):
     """Take an open ingest's unbroken beginning. `Job.info["input_samples"]` says how much that was."""
     edges: Literal["trim", "pad", "wrap"]
     reference: Literal["band", "channel"] | float | Quantity
+    taps: str | Signal
+    """A filter's impulse response, in place of its `response`. Tap 0 has no delay."""
     from_: float | Quantity | Instant
     """Seconds from the first sample, a UTC time, or "mjd:NUMBER"."""
     duration: float | Quantity
@@ -170,6 +172,8 @@ def job_request(
         request["zero_rm"] = True
     if response is not None:
         request["response"] = reference_to(response)
+    if (taps := options.get("taps")) is not None:
+        request["taps"] = reference_to(taps)
     if "reference" in request:
         request["reference"] = str(request["reference"])
     if (start := request.pop("from_", None)) is not None:
