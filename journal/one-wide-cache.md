@@ -74,7 +74,7 @@ So only narrow jobs can halve the bytes, and no cache of rows helps a wide one f
 A crowd's filters sent 64 to 77 bytes a sample, where [28 was expected](stored-responses.md). Their lengths have large prime factors, so each is two convolutions of twice the length. Of one job's 72, four exchanges took 45, the second copy 6, and the signal 4. The response took about 16: it was read from afar, and then dealt.
 
 **A response is not kept as it was dealt.** Its stripes depend on the job's width, and would have to meet the same nodes, which a crowd's three filters never did. Reading stored stripes in place would have served about one of the three, and saved 8 bytes.
-A popular filter's nodes do keep the response's pieces. The real cure is to store the transform of the response's kernel at the longer length, which makes one convolution of the two. Neither was built.
+A popular filter's nodes do keep the response's pieces. The real cure is to store the transform of the response's kernel at the longer length, which makes one convolution of the two. Neither was built. [A simpler cure](rough-lengths.md) was.
 
 ## A sealed recording's first job
 
