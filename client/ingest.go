@@ -203,7 +203,9 @@ func (c *Client) Ingest(ctx context.Context, name string, source Source, o Inges
 		return c.Info(ctx, begun.String())
 	}
 	samples, err := in.sendAll(ctx)
-	if err != nil {
+	if source.spooled != nil && passes(err) { // it will be sent again, so nobody should close it
+		return SignalInfo{}, err
+	} else if err != nil {
 		return SignalInfo{}, fmt.Errorf("%s is left open with the batches saved so far (%s): %w", begun.Ref, remedy, err)
 	}
 	source.spooled.sent(samples)
