@@ -21,9 +21,19 @@ A resumed ingest asks with `last = -1`, which can open nothing, so a dropped ver
 | Before | 1.53, 1.23, 1.25, 1.33, 1.44 | 1.02 to 1.15 |
 | With the spool | 1.25, 1.45, 1.19, 1.23, 1.30 | 1.23 to 1.31 |
 
+Nine more runs of each, under a varying load, took 0.94 to 5.05 s before and 1.12 to 3.08 s with the spool, with medians of 2.02 and 1.96. The best runs suggest that
+where the cores are the limit, the spool costs a tenth to a fifth. It has not been timed on a quiet machine.
+
 The added time is the kernel's, for the page cache. A spool on a disk of 24 MiB allows one batch at a time, and 191 MiB took 1.5 s. With that disk full, through memory, it took 0.7 s.
 
 25 pipes were killed at random, and so was each first rerun. Every version had the checksum of exactly the bytes that had left its pipe.
+
+Every node was stopped for 150 s, under one recorder of 3 MB/s and before another of 5 MB/s began. No write of 1 MiB took over 33 ms, and both versions had the right checksum.
+
+## A faster pipe
+
+Reading 8-bit DADA of two polarisations takes about as long to search for headers as to rearrange. Sharing both among goroutines gave 0.78, 0.92 and 1.46 GB/s for the reader alone,
+against 1.13, 1.25 and 1.28, on three cores that others were using. Whole ingests showed no gain, so it was not taken. It deserves a quiet machine.
 
 ## Left out
 

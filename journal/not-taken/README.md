@@ -31,3 +31,4 @@
 | `small-savings.diff` | 777ee6dc | gathered tiles, a stack grown in one step, and a raw `setsockopt` ([what is not arithmetic](../what-is-not-arithmetic.md#on-75-nodes)) |
 | `calls-wait-for-a-pipe.diff` | 25c5da1e | jobs' calls that wait for a pipe before they make another, with tests (the same) |
 | `drivers-that-steal.diff` | c135afcb | nodes that hand back unbegun tasks, and jobs that widen, with tests and docs ([drivers that steal](../drivers-that-steal.md)) |
+| `a-dada-pipe-in-shares.diff` | 12a08f79 | a DADA pipe's batch searched and rearranged by up to four goroutines, without tests ([a recorder's spool](../a-recorders-spool.md#a-faster-pipe)) |
