@@ -32,13 +32,13 @@ func (e Explanation) Text() string {
 	costs := func(c Cost) string {
 		return fmt.Sprintf("%.3f\t%.3f\t%.3f\t%.3f\t%.3f\t%s\t%s\t", c.Seconds, c.CPU, c.Disk, c.Network, c.Queue, size(c.WireBytes), size(c.SpillBytes))
 	}
-	rows := []string{"\tplacement\tmethod\tcopy\tnodes\tprice\t" + heading}
+	rows := []string{"\tplacement\tmethod\tcopy\tnodes\tprice\twork\t" + heading}
 	for _, p := range e.Plans {
 		mark := ""
 		if p.Chosen {
 			mark = "*"
 		}
-		rows = append(rows, fmt.Sprintf("%s\t%s\t%s\t%s\t%d\t%s\t%s", mark, p.placement(), p.Method, p.SecondCopy, p.Nodes, p.ifPriced(fmt.Sprintf("%.3f", p.Price)), costs(p.Cost)))
+		rows = append(rows, fmt.Sprintf("%s\t%s\t%s\t%s\t%d\t%s\t%.3f\t%s", mark, p.placement(), p.Method, p.SecondCopy, p.Nodes, p.ifPriced(fmt.Sprintf("%.3f", p.Price)), p.Work, costs(p.Cost)))
 	}
 	rows = append(rows, "", "stage\ttasks\tnodes\t"+heading)
 	for _, st := range e.Stages {

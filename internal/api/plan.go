@@ -52,7 +52,9 @@ type Plan struct {
 	// Apart marks a spread that leaves the input's holders only to send it.
 	Apart bool `json:"apart,omitempty"`
 	Cost
-	// Price adds to Seconds the delay to other users' jobs, and has only this job's share
+	// Work is the node-seconds that it takes of the cluster, for arithmetic, bytes and calls.
+	Work float64 `json:"work"`
+	// Price adds to Seconds the delay that its Work causes to other users' jobs, and has only this job's share
 	// of a move. The plan with the least is chosen.
 	Price       float64 `json:"price"`
 	MoveSeconds float64 `json:"move_seconds,omitempty"`

@@ -172,6 +172,10 @@ func Start(jobs []*Job, c Cluster) (started []*Job) {
 			continue
 		}
 		if v.running > 0 && v.soonest(len(grant.Nodes)) > max(horizon, job.Length/4) {
+			// A job whose width is forced can't make do with fewer nodes, so other users may. Their tasks will go after its own.
+			if heldUp[job.User] = true; v.alternatives.Fixed && len(heldUp) <= mostPassed {
+				continue
+			}
 			break
 		}
 		if lacksDisk {

@@ -2,7 +2,6 @@ package admit
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
@@ -10,11 +9,6 @@ import (
 )
 
 const (
-	// thrift weighs the delay that a job causes to each other user against its own time.
-	// It is more than 1 because that delay is passed on to jobs that have yet to come.
-	thrift = 3
-	// mostExpected is how many users may count who have no job yet.
-	mostExpected = 2
 	// mostMemory is the largest part of a node's memory that one job reserves. A job that
 	// needs more uses what is free, and spills the rest.
 	mostMemory = 0.45
@@ -42,7 +36,7 @@ type view struct {
 	// would end a usual share of it.
 	holders, others []*node
 	sending         float64 // the holders' mean
-	users           float64 // that its work would delay
+	toll            float64 // on each node-second of its work
 	running         int     // the other jobs that have started
 	cluster         Cluster
 	// The running jobs have yet to write so many bytes, and may spill so many in all.
@@ -65,25 +59,12 @@ func newView(job *Job, jobs []*Job, c Cluster) *view {
 			v.others = append(v.others, n)
 		}
 	}
-	users := map[string]float64{} // how much each counts, even in a surge
 	for _, other := range jobs {
-		if other == job {
-			continue
-		}
-		if other.Grant != nil {
+		if other != job && other.Grant != nil {
 			v.enter(other, !other.Due.After(job.Due))
 		}
-		// A job that is due long after this one loses little by its work, and may be one of a flood.
-		soon := other.Due.Sub(job.Due).Seconds() <= DeadlineFactor*job.Length
-		if soon && other.User != job.User && (other.Grant == nil || len(other.Work) > 0) { // or else it only has to commit
-			users[other.User] = max(users[other.User], overlap(job, other))
-		}
 	}
-	// Users also stand for those who will come after them. In a surge fewer will, and a long job will soon have the cluster to itself.
-	for _, user := range slices.Sorted(maps.Keys(users)) {
-		v.users += users[user]
-	}
-	v.users = max(v.users, c.rivals(len(users)))
+	v.toll = c.toll(job, c.rivalsAmong(job, jobs))
 	for _, n := range v.holders {
 		v.sending += n.sending / float64(len(v.holders))
 	}
@@ -92,19 +73,6 @@ func newView(job *Job, jobs []*Job, c Cluster) *view {
 	slices.SortFunc(v.holders, soonest)
 	slices.SortFunc(v.others, soonest)
 	return v
-}
-
-// rivals returns how many users a job's work delays at least, if so many others have jobs. Even in a lull, a few of the usual crowd are on their way.
-func (c Cluster) rivals(users int) float64 {
-	return max(float64(users)-c.Surge, min(c.Usual-1, float64(users+mostExpected)), 0)
-}
-
-// overlap returns the part of a job's work that another must be there for. One that is due earlier is half done, on average.
-func overlap(job, other *Job) float64 {
-	if other.Due.After(job.Due) || other.Length >= 2*job.Length {
-		return 1
-	}
-	return other.Length / 2 / job.Length
 }
 
 // compareNodes puts first the node that would sooner end a usual share of a job, and of equals the less busy.
@@ -167,10 +135,8 @@ func (v *view) team(b *plan.Alternative) []*node {
 
 // price is the one formula by which plans are compared:
 //
-//	wait + seconds + thrift × users × work / nodes
-//
-// A job's work, spread over the whole cluster, is what it delays each other user by.
-func (v *view) price(b *plan.Alternative, team []*node) plan.Price {
+//	wait + seconds + toll × work
+func (v *view) price(b *plan.Alternative, team []*node) posting {
 	var speed, wait, longest, room float64
 	for _, n := range team {
 		speed, wait, longest = speed+n.speed, wait+n.speed*n.wait, max(longest, n.wait)
@@ -179,7 +145,7 @@ func (v *view) price(b *plan.Alternative, team []*node) plan.Price {
 		}
 	}
 	if speed == 0 {
-		return plan.Price{Total: api.Unplaceable}
+		return posting{plan.Price{Total: api.Unplaceable}, api.Unplaceable, team}
 	}
 	if wait /= speed; b.AllToAll { // otherwise the nodes that are free first take tasks from the rest
 		wait = longest
@@ -187,29 +153,26 @@ func (v *view) price(b *plan.Alternative, team []*node) plan.Price {
 	if wait = max(wait, room); b.Serving > 0 {
 		wait = max(wait, v.sending)
 	}
-	return plan.Price{Wait: wait, Total: wait + b.Seconds*b.Speed/speed + v.delay(b.Work)}
-}
-
-// delay returns the price of some node-seconds of work, to the other users.
-func (v *view) delay(work float64) float64 {
-	return thrift * v.users * work / float64(max(1, len(v.nodes)))
+	own := wait + b.Seconds*b.Speed/speed
+	return posting{plan.Price{Wait: wait, Total: own + v.toll*b.Work}, own, team}
 }
 
 // posting is a plan on some nodes.
 type posting struct {
 	plan.Price
+	own  float64 // the part of Total that is the job's own time
 	team []*node
 }
 
 // post returns the cheapest nodes for a plan.
 func (v *view) post(b *plan.Alternative) posting {
 	team := v.team(b)
-	best := posting{v.price(b, team), team}
+	best := v.price(b, team)
 	// It may start without a few that have no room, and be lent more later.
 	ready := slices.DeleteFunc(slices.Clone(team), func(n *node) bool { return !n.fits(b.Memory) })
 	if len(ready) < len(team) && 3*len(ready) >= 2*len(team) && !v.alternatives.Fixed {
-		if price := v.price(b, ready); price.Total < best.Total {
-			best = posting{price, ready}
+		if fewer := v.price(b, ready); fewer.Total < best.Total {
+			best = fewer
 		}
 	}
 	return best
@@ -242,9 +205,10 @@ func (v *view) cheapest() (*Grant, []plan.Price) {
 	postings := make([]posting, len(prices))
 	for k := range prices {
 		if postings[k] = v.post(&v.alternatives.Plans[k]); v.cluster.lacks(v.alternatives.Plans[k]) > mostLacking || v.isCramped(k, postings[k].team) {
-			postings[k].Total = api.Unplaceable
+			postings[k].Total, postings[k].own = api.Unplaceable, api.Unplaceable
 		}
 	}
+	v.boundThrift(postings)
 	var best posting
 	for k, p := range postings {
 		if prices[k] = p.Price; k == 0 || p.Total < best.Total {
@@ -253,7 +217,7 @@ func (v *view) cheapest() (*Grant, []plan.Price) {
 	}
 	alt := &v.alternatives.Plans[g.Plan]
 	g.Nodes, g.Scales = slices.Sorted(slices.Values(idsOf(best.team))), v.alternatives.Scales(g.Plan)
-	g.Crowding, g.Wait = v.delay(float64(len(g.Nodes))), best.Wait
+	g.Crowding, g.Wait = v.toll*float64(len(g.Nodes)), best.Wait
 	g.Memory, g.Disk, g.Spill = alt.Memory, alt.Disk, alt.Spill
 	return g, prices
 }

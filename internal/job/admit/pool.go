@@ -88,9 +88,6 @@ func Lend(jobs []*Job, c Cluster, now time.Time) {
 	for _, job := range jobs {
 		byUser[job.User] = append(byUser[job.User], job)
 	}
-	// No job that is here wants a free node, so work there delays only those to come. Moves between busy nodes delay one more.
-	v.users = c.rivals(0)
-	crowding := thrift * min(c.rivals(len(byUser)-1), v.users+1) / float64(max(1, len(v.nodes)))
 	leastBusy := slices.DeleteFunc(slices.Collect(maps.Values(v.nodes)), func(n *node) bool { return c.Unfit[n.id] })
 	slices.SortFunc(leastBusy, func(a, b *node) int { return cmp.Or(cmp.Compare(a.all, b.all), b.id-a.id) })
 	standby := idsOf(leastBusy[:min(len(leastBusy), mostStandby)])
@@ -111,8 +108,11 @@ func Lend(jobs []*Job, c Cluster, now time.Time) {
 		if due := Deadline(rest, now, byUser[job.User]); b.work > 0 && due.Before(job.Due) {
 			job.Due = due
 		}
-		job.loan.Due, job.loan.Standby, job.loan.Crowding = job.Due, standby, crowding*float64(b.width)
-		if b.wanted = min(b.bestWidth(v), job.widest) + b.heldUp(); b.wanted > b.width && firstClaim {
+		// No job that is here wants a free node, so work there delays only those to come. Moves between busy nodes delay one more.
+		coming := c.rivals(job, 0)
+		job.loan.Due, job.loan.Standby = job.Due, standby
+		job.loan.Crowding = c.toll(job, min(c.rivals(job, len(byUser)-1), coming+1)) * float64(b.width)
+		if b.wanted = min(b.bestWidth(c.freeToll(coming)), job.widest) + b.heldUp(); b.wanted > b.width && firstClaim {
 			borrowers = append(borrowers, b)
 		}
 	}
@@ -166,13 +166,13 @@ func (b *borrower) heldUp() (nodes int) {
 }
 
 // bestWidth returns the width at which the rest of the job has the least price, by the formula of view.price.
-func (b *borrower) bestWidth(v *view) (width int) {
+func (b *borrower) bestWidth(toll float64) (width int) {
 	scales, least := b.Grant.Scales, math.Inf(1)
 	for len(scales) > 1 && scales[1].Nodes <= b.width {
 		scales = scales[1:]
 	}
 	for k, s := range scales {
-		price := b.seconds()*s.Seconds/scales[0].Seconds + v.delay(b.work*s.Work/scales[0].Work)
+		price := b.seconds()*s.Seconds/scales[0].Seconds + toll*b.work*s.Work/scales[0].Work
 		if k > 0 {
 			price += widening
 		}

@@ -51,7 +51,7 @@ func (s *Planner) Explain(choice Choice, prices []Price) api.Explanation {
 func (s *Planner) describe(c *candidate, price Price) api.Plan {
 	p := api.Plan{
 		Method: c.method.Name, Placement: s.placement(c), SecondCopy: SecondCopy(c.shape), Nodes: len(c.nodes), Cost: c.Cost,
-		Apart: c.placement == Spread && s.input.holding(c.nodes) == 0, Price: price.Total, MoveSeconds: c.move.Seconds + s.fill.Seconds,
+		Apart: c.placement == Spread && s.input.holding(c.nodes) == 0, Price: price.Total, Work: c.work + c.move.work, MoveSeconds: c.move.Seconds + s.fill.Seconds,
 	}
 	p.Add(c.move.Cost)
 	p.Add(s.fill)

@@ -20,8 +20,8 @@ const (
 	commitSyncs    = 4        // that a job then waits for in turn: two for its rows, and two for its manifest
 
 	// Each task, and each node that joins, costs the cluster so many more ends of requests than its stage counts: for its
-	// driver, its tables, and the threads that it wakes. A lone job hides most of that in its waits, but others pay (journal/one-pool.md).
-	taskCalls, enlistCalls = 4, 16
+	// driver, its tables, and the threads that it wakes. A lone job hides most of that in its waits, but others pay (journal/price-of-work.md).
+	taskCalls, enlistCalls = 6, 64
 
 	// familiar is how many others a node has recently worked with, and so has connections to.
 	familiar = 64

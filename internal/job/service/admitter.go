@@ -33,10 +33,10 @@ type admitter struct {
 		sync.Mutex
 		jobs map[string]*entry
 		lag  admit.Lag
-		// slowDisks is plan.SlowDisks, and hogged is load.Hogged, as they were when surveyed.
-		slowDisks, hogged []int
-		surveyed          time.Time
-		lent              time.Time // when free nodes last were
+		// slowDisks is plan.SlowDisks, as it was when surveyed.
+		slowDisks []int
+		surveyed  time.Time
+		lent      time.Time // when free nodes last were
 	}
 }
 
@@ -293,7 +293,7 @@ func (a *admitter) appoint(ctx context.Context, r *record, lost int) error {
 		r.Epoch++
 	}
 	a.mu.Lock()
-	r.Driver = a.pickDriver(r.Driver, lost)
+	r.Driver = a.pickDriver(a.cluster(), r.Driver, lost)
 	a.mu.Unlock()
 	return a.save(ctx, r, a.fence)
 }
@@ -301,10 +301,10 @@ func (a *admitter) appoint(ctx context.Context, r *record, lost int) error {
 // pickDriver prefers the node that took the submission, since it has the manifest and the
 // waiting client. But not this one: losing both roles at once would add an election to the takeover.
 // Nor a hogged one, on which every call of the job would wait. The lock must be held.
-func (a *admitter) pickDriver(asker, lost int) int {
-	a.survey()
-	barred := slices.Concat([]int{lost, a.Peers.Self()}, a.Spared(), a.mu.hogged)
-	unfit := func(node int) bool { return slices.Contains(barred, node) || !a.Store.Files.Prompt(node) }
+func (a *admitter) pickDriver(c admit.Cluster, asker, lost int) int {
+	unfit := func(node int) bool {
+		return node == lost || node == a.Peers.Self() || c.Unfit[node] || !a.Store.Files.Prompt(node)
+	}
 	if !unfit(asker) {
 		return asker
 	}

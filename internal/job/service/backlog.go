@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
-	"github.com/kestrel-ridge/chirpdb/internal/cluster/load"
 	"github.com/kestrel-ridge/chirpdb/internal/job/admit"
 	"github.com/kestrel-ridge/chirpdb/internal/job/dispatch"
 	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
@@ -58,10 +57,9 @@ func (s *Service) serveReport(_ context.Context, left workLeft) (advice dispatch
 	return advice, nil
 }
 
-// survey brings slowDisks and hogged up to date, once a second at most. The lock must be held.
+// survey brings slowDisks up to date, once a second at most. The lock must be held.
 func (a *admitter) survey() {
 	if time.Since(a.mu.surveyed) > time.Second {
-		reports := a.Picture.Cached(a.up())
-		a.mu.slowDisks, a.mu.hogged, a.mu.surveyed = plan.SlowDisks(reports, a.Spared()), load.Hogged(reports), monotonic.Now()
+		a.mu.slowDisks, a.mu.surveyed = plan.SlowDisks(a.Picture.Cached(a.up()), a.Spared()), monotonic.Now()
 	}
 }

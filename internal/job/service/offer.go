@@ -126,7 +126,7 @@ func (s *Service) serveOffer(_ context.Context, o offer) (verdict, error) {
 	case o.Purpose == toQueue && (known || v.Full == nil):
 		a.mu.jobs[o.ID], v.Full = e, nil
 		if a.start(c); e.Grant != nil {
-			v.Grant, v.Started, v.Driver = e.Grant, a.Clock.Now(), a.pickDriver(o.Driver, -1)
+			v.Grant, v.Started, v.Driver = e.Grant, a.Clock.Now(), a.pickDriver(c, o.Driver, -1)
 		}
 	}
 	return v, nil
