@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"reflect"
@@ -187,6 +188,9 @@ func TestExplanation(t *testing.T) {
 		if !strings.Contains(text, want) || !strings.Contains(motions, want) {
 			t.Errorf("%q is missing", want)
 		}
+	}
+	if work := e.Plans[0].Work; work <= 0 || !strings.Contains(text, fmt.Sprintf(" %.3f ", work)) {
+		t.Errorf("the chosen plan's work of %.3f is missing", work)
 	}
 	if !strings.Contains(motions, "Redistribute Motion 6:75") || !strings.Contains(motions, "Redistribute Motion 75:75") {
 		t.Error("a motion is missing")
