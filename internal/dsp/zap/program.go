@@ -25,7 +25,7 @@
 // a sample from it, with the ramp of docs/numerics.md. A blank counts as a gap. Stop bands lower the weights of power, but not of voltages.
 // By frames, blanks are set to zero, and each frame whose sweep meets a blank or a stop band is dropped, with 8 on each side. That is the
 // default if an input channel makes 64 channels or more, and their longest sweep plus 17 frames is at most 0.5 ms, unless the job folds
-// by --par or searches samples of over 8 bits.
+// by --par, has a response with echoes, or searches samples of over 8 bits.
 //
 // # Finer rules
 //
