@@ -214,11 +214,13 @@ func TestWhatEachRequestCostsTheCatalog(t *testing.T) {
 		for range 3 {
 			expect("one whose result's name is in use", cost{3, 2, 18}, cost{7, 2, 8}, run(client.JobRequest{Into: "r"}))
 		}
-		expect("a read of its result", cost{3, 0, 0}, cost{0, 1, 2}, func() {
+		readResult := func() {
 			info, err := c.Info(ctx, "r")
 			must(info, err)
 			read(info.Signal)
-		})
+		}
+		expect("a read of its result", cost{3, 0, 0}, cost{0, 1, 2}, readResult)
+		expect("another, too soon for its use to be saved", cost{3, 0, 0}, cost{}, readResult)
 		expect("a check of its copies", cost{3, 1, 2}, cost{5, 1, 2}, func() { must(c.Check(ctx, "r")) })
 		expect("a drop of an old result", cost{3, 1, 8}, cost{2, 3, 17}, func() { must(c.Drop(ctx, "r@1")) })
 		expect("a purge of the latest", cost{5, 1, 8}, cost{2, 3, 17}, func() { must(c.Purge(ctx, "r@4")) })
