@@ -7,6 +7,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
+	"github.com/kestrel-ridge/chirpdb/internal/job/schedule"
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 )
@@ -41,6 +42,23 @@ func (t *task) home(read pieceRead) int {
 		return node
 	}
 	return -1
+}
+
+// kept lists the tasks whose rows a node has as it joins.
+func (j *job) kept(node int) schedule.Kept {
+	if !j.choice.Keeps {
+		return nil
+	}
+	return schedule.ListKept(j.stages, func(t flow.Task) (has, lacks bool) {
+		for _, read := range j.input.piecesOf(j.program.Reads(t)...) {
+			if j.input.cached[cachedPiece{read.piece, node}] != nil || slices.Contains(j.input.pieces[read.piece].Nodes[:], node) {
+				has = true
+			} else {
+				lacks = true
+			}
+		}
+		return has, lacks
+	})
 }
 
 // digestOf names what a task of a stage with Digests leaves on its node for later jobs.

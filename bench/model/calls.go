@@ -81,7 +81,7 @@ func (c *call) hangUp() {
 func (d *driver) join(node int) {
 	d.demands[node] = &gate.Demand{Units: cores}
 	d.reach(node, new(activity), func() {
-		event := dispatch.Joined{Node: node, Reply: worker.Joined{Slots: schedule.Slots(cores), Memory: memoryBudget / 4, Load: d.machines[node].report, Held: d.recall(node)}}
+		event := dispatch.Joined{Node: node, Reply: worker.Joined{Slots: schedule.Slots(cores), Memory: memoryBudget / 4, Load: d.machines[node].report, Held: d.recall(node), Kept: d.kept(node)}}
 		if d.machines[node].down {
 			event.Err = errs.Unavailable
 		}

@@ -31,3 +31,18 @@ func TestTasksAtTheDataPassAnOlderJob(t *testing.T) {
 		t.Errorf("the newer job is due at %v and %v, and the older at %v", newer.due(0), newer.due(1), older.due(1))
 	}
 }
+
+func TestOnlyABriefStageThatStretchesWaitForPassesAnOlderJob(t *testing.T) {
+	now := time.Now()
+	older := startedAt(now, 1)
+	for _, c := range []struct {
+		seconds           float64
+		stretches, passes bool
+	}{{0.1, true, true}, {2, true, false}, {0.1, false, false}} {
+		newer := startedAt(now.Add(time.Second), 1)
+		newer.stages, newer.choice.Stages[0].Predicted.Seconds = []flow.Stage{{}, {Along: c.stretches}}, c.seconds
+		if newer.due(0).Before(older.due(1)) != c.passes || newer.due(1).Before(older.due(1)) {
+			t.Errorf("%+v: the newer job is due at %v and %v, and the older at %v", c, newer.due(0), newer.due(1), older.due(1))
+		}
+	}
+}

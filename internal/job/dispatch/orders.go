@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
@@ -17,6 +18,8 @@ const (
 	callsASecond = 1000
 	// headStart is how much earlier than their job some tasks are due. See Run.due.
 	headStart = 3 * time.Second
+	// briefShare is the most of a job's time that a brief stage takes.
+	briefShare = 0.2
 	// leastTask is the least of a node's time that a task takes, with its call.
 	leastTask = 5 * time.Millisecond
 )
@@ -77,15 +80,17 @@ func (r *Run) order(a *schedule.Attempt) worker.Order {
 // due places a stage's tasks among those of other jobs: by the job's deadline, with two exceptions.
 // Tasks that must run where their rows are get only their own stage's share of the job's time. If
 // that is the lesser part, they also pass the jobs that came just before, which have all their holders. And the
-// job's stretches wait for its other stages, so they let those pass.
+// job's stretches wait for its other stages, so they let those pass. A brief stage for which they wait passes those jobs too.
 func (r *Run) due(stage int) time.Time {
-	due := r.config.Due
-	if r.stages[stage].AtData {
-		seconds := r.choice.Stages[stage].Predicted.Seconds
+	due, seconds := r.config.Due, r.choice.Stages[stage].Predicted.Seconds
+	switch {
+	case r.stages[stage].AtData:
 		due = due.Add(-time.Duration(admit.DeadlineFactor * max(0, r.config.Size-seconds) * float64(time.Second)))
 		if 2*seconds < r.choice.Seconds {
 			due = due.Add(-headStart)
 		}
+	case !r.stages[stage].Along && seconds < briefShare*r.choice.Seconds && slices.ContainsFunc(r.stages[stage:], func(st flow.Stage) bool { return st.Along }):
+		due = due.Add(-headStart)
 	}
 	if r.stages[stage].Along {
 		due = due.Add(time.Microsecond)

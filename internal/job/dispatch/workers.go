@@ -134,7 +134,7 @@ func (r *Run) welcome(node int, reply worker.Joined) error {
 	r.joined[node], r.slots[node] = r.now, reply.Slots
 	delete(r.dropped, node)
 	joiner := r.choice.Worker(node, reply.Load.Cores, node == r.config.Self)
-	joiner.Slots, joiner.Memory = reply.Slots, reply.Memory
+	joiner.Slots, joiner.Memory, joiner.Kept = reply.Slots, reply.Memory, reply.Kept
 	r.schedule.Join(joiner, tasks)
 	return nil
 }

@@ -55,7 +55,7 @@ func (s *Schedule) deal(l *lane) {
 		slices.SortFunc(along, byPosition)
 		shares := s.shares(along, takers)
 		if rest := s.keepAtRows(l, along, shares); len(rest) > 0 {
-			s.cut(rest, s.arrange(rest, s.fewEnough(l, rest, takers, shares)), shares)
+			s.cut(rest, s.arrange(rest, s.fewEnough(l, rest, takers, shares), 4*len(rest) > 3*len(along)), shares)
 		}
 	}
 }
@@ -113,22 +113,32 @@ func (s *Schedule) near(t flow.Task) (near []*worker) {
 }
 
 // arrange orders nodes so that, given equal stretches of some tasks, as many as
-// possible would store the rows of their own.
-func (s *Schedule) arrange(tasks []placed, nodes []*worker) []*worker {
+// possible would store the rows of their own. Kept rows count too if the tasks are nearly all that is being dealt.
+// Otherwise the stretches are far from equal, and a node would mostly miss its rows, or meet its own twins.
+func (s *Schedule) arrange(tasks []placed, nodes []*worker, nearlyAll bool) []*worker {
 	type claim struct {
 		place, votes int
 		*worker
 	}
 	reading := slices.DeleteFunc(slices.Clone(tasks), func(t placed) bool { return s.stages[t.Stage].ReadBytes == 0 })
+	keepers := slices.DeleteFunc(slices.Clone(nodes), func(w *worker) bool { return len(w.Kept) == 0 || !nearlyAll })
 	var claims []claim
 	for place := 0; place < len(nodes) && len(reading) > 0; place++ {
-		first := len(claims)
+		claimOf := map[*worker]int{}
 		for k := range votes {
-			for _, w := range s.near(reading[(2*(place*votes+k)+1)*len(reading)/(2*votes*len(nodes))].Task) {
-				if i := slices.IndexFunc(claims[first:], func(c claim) bool { return c.worker == w }); i >= 0 {
-					claims[first+i].votes++
-				} else if slices.Contains(nodes, w) {
-					claims = append(claims, claim{place, 1, w})
+			t := reading[(2*(place*votes+k)+1)*len(reading)/(2*votes*len(nodes))].Task
+			near := slices.DeleteFunc(s.near(t), func(w *worker) bool { return !slices.Contains(nodes, w) })
+			holders := len(near)
+			for _, w := range keepers {
+				if w.Kept.Has(t) && !slices.Contains(near[:holders], w) {
+					near = append(near, w)
+				}
+			}
+			for _, w := range near {
+				if i, claimed := claimOf[w]; claimed {
+					claims[i].votes++
+				} else {
+					claimOf[w], claims = len(claims), append(claims, claim{place, 1, w})
 				}
 			}
 		}

@@ -105,9 +105,11 @@ func (s *Schedule) chooseDuplicates(b *Snapshot) {
 			continue
 		}
 		p := s.stages[t.Stage].prices()
+		// In a crowd, other jobs compute while a link is busy, so a byte costs little more than its processor time.
+		p.Send.Out = min(p.Send.Out, p.Send.CPU+(p.Send.Out-p.Send.CPU)/(1+s.graph.Crowding))
 		own, far := p.Own.CPU*w.believed.CPU, 0.0
 		for _, rows := range s.rowsOf(t) {
-			switch from := s.quickestHolder(rows, w, &p); from {
+			switch from := s.sourceOf(t, rows, w); from {
 			case nil:
 				far = math.Inf(1)
 			case w:
@@ -146,8 +148,12 @@ func (w *worker) rowSeconds(p *ledger.Prices) float64 {
 	return max(w.byteSeconds(p), p.Read.Disk*w.believed.Disk)
 }
 
-// quickestHolder returns the node from which one would get some rows soonest, which may be itself, or nil if none is known.
-func (s *Schedule) quickestHolder(rows ledger.Rows, w *worker, p *ledger.Prices) *worker {
+// sourceOf returns the node from which one would get some of a task's rows soonest, which may be itself, or nil if none is known.
+func (s *Schedule) sourceOf(t flow.Task, rows ledger.Rows, w *worker) *worker {
+	if w.Kept.Has(t) {
+		return w
+	}
+	p := &s.stages[t.Stage].advice.Prices
 	first, second := s.sender(rows.Nodes[0]), s.sender(rows.Nodes[1])
 	seconds := func(from *worker) float64 {
 		return (float64(1+from.loans)*rows.Bytes*from.rowSeconds(p) + from.sending) * (1 + from.stalled)
@@ -169,7 +175,7 @@ func (s *Schedule) nextDuplicate(w *worker, l *lane) (flow.Task, bool) {
 	for _, t := range w.toDuplicate {
 		if s.stages[t.Stage].lane == l && w.duplicates[t] == unbegun && s.lacks(w, t) {
 			return t, !s.tooFarAhead(w, t.Stage) && !slices.ContainsFunc(s.rowsOf(t), func(rows ledger.Rows) bool {
-				from := s.quickestHolder(rows, w, &s.stages[t.Stage].advice.Prices)
+				from := s.sourceOf(t, rows, w)
 				return from != nil && from != w && s.isAwaited(from, t.Stage)
 			})
 		}
@@ -190,7 +196,7 @@ func (s *Schedule) startDuplicate(t flow.Task, w *worker) *Attempt {
 	a.Duplicate, w.duplicates[t] = true, begun
 	p := &s.stages[t.Stage].advice.Prices
 	for _, rows := range s.rowsOf(t) {
-		switch from := s.quickestHolder(rows, w, p); {
+		switch from := s.sourceOf(t, rows, w); {
 		case from == w:
 			a.read += rows.Bytes
 		case from != nil:

@@ -68,6 +68,11 @@ func cacheCopy(node int) Copy { return Copy{Site: Site{Segment: -1 - node, Node:
 // WorthKeeping reports whether a node that reads so many bytes of a popular piece should fetch it all. Its next tasks will mostly want the rest.
 func WorthKeeping(read, size int64) bool { return 4*read >= size }
 
+// HasAtHand reports whether this node stores a piece, or has it in its cache or on its way there.
+func (s *Store) HasAtHand(p *Piece) bool {
+	return OnNode(p.Copies, s.self) || len(p.Copies) > 0 && s.cache.has(keyOf(p))
+}
+
 // homeFor returns the cache in which to look for so many bytes of a piece, or nil if the real copies are as good.
 func (s *Store) homeFor(ctx context.Context, p *Piece, bytes int64) *atHome {
 	homes, _ := ctx.Value(homesKey{}).(Homes)
