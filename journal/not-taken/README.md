@@ -33,3 +33,4 @@
 | `drivers-that-steal.diff` | c135afcb | nodes that hand back unbegun tasks, and jobs that widen, with tests and docs ([drivers that steal](../drivers-that-steal.md)) |
 | `a-dada-pipe-in-shares.diff` | 12a08f79 | a DADA pipe's batch searched and rearranged by up to four goroutines, without tests ([a recorder's spool](../a-recorders-spool.md#a-faster-pipe)) |
 | `price-of-work-switches.diff` | 0e7cc11a | a convex price, and switches for thrift and loans that are read from a file while nodes run ([the price of work](../price-of-work.md)) |
+| `kept-rows-switches.diff` | 0e7cc11a | a ledger that knows of kept rows, duplicates that finish their tasks, dearer moves and fewer short runs, each behind a switch ([kept rows](../kept-rows.md)) |
