@@ -23,8 +23,8 @@ const (
 // inTurn is 1 for a brief job, which few newcomers pass, so that its work delays them all. It tends to 0 for a large one, which they do pass.
 func (j *Job) inTurn() float64 { return brief / max(brief, j.size()) }
 
-// rivalsAmong returns how many users a job's work delays.
-func (c Cluster) rivalsAmong(job *Job, jobs []*Job) (rivals float64) {
+// tollAmong returns the toll on a job's work, if it starts beside some others.
+func (c Cluster) tollAmong(job *Job, jobs []*Job) float64 {
 	users := map[string]float64{} // how much each counts, even in a surge
 	for _, other := range jobs {
 		// A job that is due long after this one loses little by its work, and may be one of a flood.
@@ -34,10 +34,12 @@ func (c Cluster) rivalsAmong(job *Job, jobs []*Job) (rivals float64) {
 		}
 	}
 	// Users also stand for those who will come after them. In a surge fewer will, and a long job will soon have the cluster to itself.
+	rivals := 0.0
 	for _, user := range slices.Sorted(maps.Keys(users)) {
 		rivals += users[user]
 	}
-	return max(rivals, c.rivals(job, len(users)))
+	rivals = max(rivals, c.rivals(job, len(users)))
+	return c.toll(job, rivals, max(rivals, float64(len(users))))
 }
 
 // rivals returns how many users a job's work delays at least, if so many others have jobs. Even in a lull, a few of the usual crowd are on their way.
@@ -59,9 +61,9 @@ func (c Cluster) freeToll(rivals float64) float64 {
 	return thrift * rivals / float64(max(1, len(c.Memory)))
 }
 
-// toll is the same on any node. The fuller the cluster is, the longer it stays so, and the further a job's delay is passed on.
-func (c Cluster) toll(job *Job, rivals float64) float64 {
-	fullness := min(max(1, rivals/throng), mostFullness)
+// toll is the same on any node. The more users fill the cluster, the longer it stays full, and the further a job's delay is passed on.
+func (c Cluster) toll(job *Job, rivals, users float64) float64 {
+	fullness := min(max(1, users/throng), mostFullness)
 	return c.freeToll(rivals) * (1 + (fullness-1)*job.inTurn())
 }
 

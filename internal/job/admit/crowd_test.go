@@ -37,6 +37,19 @@ func TestAFullClusterMakesWorkDearerOnlyForJobsThatGoInTurn(t *testing.T) {
 	}
 }
 
+func TestABurstFillsTheClusterAtOnce(t *testing.T) {
+	job := &Job{User: "ann", Length: 0.5, Due: epoch.Add(time.Second), Alternatives: &plan.Alternatives{Plans: []plan.Alternative{spreadOn(32, 0.5, 8), spreadOn(8, 1.3, 6)}}}
+	var burst []*Job
+	for user := range 12 {
+		burst = append(burst, &Job{User: fmt.Sprint(user), Length: 0.35, Due: epoch})
+	}
+	c := idle(64, 0)
+	c.Usual, c.Surge = 1, 12
+	if grant, _ := Place(job, burst, c); len(grant.Nodes) != 8 {
+		t.Errorf("it takes %d nodes", len(grant.Nodes))
+	}
+}
+
 func TestNoCrowdMakesAJobMoreThanThreeTimesAsLong(t *testing.T) {
 	if got := widthAmong(200, 3, spreadOn(64, 6, 380), spreadOn(32, 11, 300), spreadOn(8, 24, 190)); got != 32 {
 		t.Errorf("it takes %d nodes", got)

@@ -64,7 +64,7 @@ func newView(job *Job, jobs []*Job, c Cluster) *view {
 			v.enter(other, !other.Due.After(job.Due))
 		}
 	}
-	v.toll = c.toll(job, c.rivalsAmong(job, jobs))
+	v.toll = c.tollAmong(job, jobs)
 	for _, n := range v.holders {
 		v.sending += n.sending / float64(len(v.holders))
 	}

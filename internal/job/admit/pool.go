@@ -110,8 +110,8 @@ func Lend(jobs []*Job, c Cluster, now time.Time) {
 		}
 		// No job that is here wants a free node, so work there delays only those to come. Moves between busy nodes delay one more.
 		coming := c.rivals(job, 0)
-		job.loan.Due, job.loan.Standby = job.Due, standby
-		job.loan.Crowding = c.toll(job, min(c.rivals(job, len(byUser)-1), coming+1)) * float64(b.width)
+		rivals := min(c.rivals(job, len(byUser)-1), coming+1)
+		job.loan.Due, job.loan.Standby, job.loan.Crowding = job.Due, standby, c.toll(job, rivals, rivals)*float64(b.width)
 		if b.wanted = min(b.bestWidth(c.freeToll(coming)), job.widest) + b.heldUp(); b.wanted > b.width && firstClaim {
 			borrowers = append(borrowers, b)
 		}
