@@ -503,3 +503,4 @@ A model tester that had written none of them read the changes of fa9a51fa itself
 | Test | Why it changed | Change |
 |---|---|---|
 | `TestALongOpenIngestKeepsFewRecordsAndResumes` | It failed once in CI, with 13 batches in the catalog against a limit of 12, and then passed 60 of 60. A fold stops at a missing batch, and nothing bounded how far the test's batches overtook each other. That cause is from reading. | The last batch is sent after the others have ended, and the limit is 2. |
+| The simulation's `expectOnlyForgotten` | `seal-restore-in-rebuild,1,3` failed once in CI, and in 1 of 60 reruns. Each time a node was cut off while the version took up its rows, which freed the holding that the backup had. That node then put the freed files in lost+found, as it should. The check allowed that only after a late start. | **Looser:** after any fault, it allows the files of a holding that the backup had and that has gone since. |

@@ -155,6 +155,12 @@ func (in *injector) isArmed() bool {
 	return in.armed
 }
 
+func (in *injector) hasStruck() bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return in.struck > 0
+}
+
 // meet returns a step's fault, if it has one, and a fraction from which to take that fault's timing.
 // That is 0 only for a resend.
 func (in *injector) meet(s step) (f Fault, draw float64) {

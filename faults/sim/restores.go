@@ -118,11 +118,15 @@ func (s *stage) noteForgotten() {
 
 // expectOnlyForgotten checks that lost+found has adopted no other file, since its purge would hide such a leak.
 // A node that sorts its disk late can't tell what has been freed since the restore from what that forgot, and rightly keeps both.
+// Any fault may make it that late for the files of a holding that the backup had, and that has gone since.
 func (s *stage) expectOnlyForgotten() {
 	if s.Fault == LateStart {
 		return
 	}
 	all := s.holders(s.running())
+	freed := func(name segment.Name) bool {
+		return s.faults.hasStruck() && s.backedUp.hasOwner(name.Owner) && !all.hasOwner(name.Owner)
+	}
 	for key, value := range s.catalogNow() {
 		var held version.Holding
 		if kindOf(key) != "table.holding" || json.Unmarshal(value, &held) != nil {
@@ -131,10 +135,19 @@ func (s *stage) expectOnlyForgotten() {
 			continue
 		}
 		for description, f := range all {
-			if name := f.Copies[0].File; strings.Contains(description, key) && name != name.First() && !s.forgotten[name.First()] { // its own pages are no links
+			if name := f.Copies[0].File; strings.Contains(description, key) && name != name.First() && !s.forgotten[name.First()] && !freed(name.First()) { // its own pages are no links
 				s.log.Miss(history.Collected, "%s is none that a restore has forgotten", description)
 				return
 			}
 		}
 	}
+}
+
+func (h holders) hasOwner(owner uint64) bool {
+	for _, f := range h {
+		if f.Copies[0].File.Owner == owner {
+			return true
+		}
+	}
+	return false
 }
