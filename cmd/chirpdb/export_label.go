@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/client"
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/polyco"
 )
 
 // exportLabel writes a file for each of the user's results that has a label. One that fails does not stop the others.
@@ -25,7 +26,7 @@ func (o *exportOptions) exportLabel(ctx context.Context, c *client.Client) error
 	if err != nil || len(found) == 0 {
 		return cmp.Or(err, errs.NotFound.Errorf("%s has no results with the label %q", c.User(), o.label))
 	}
-	found = withoutRepeats(found)
+	found = withoutReplaced(found)
 	var failures []error
 	all := []written{}
 	for i, s := range found {
@@ -50,16 +51,23 @@ func (o *exportOptions) exportLabel(ctx context.Context, c *client.Client) error
 	return cmp.Or(err, errors.Join(failures...))
 }
 
-// withoutRepeats leaves out of a listing each result that a later version of its name has made again: from the same versions, with the same options.
-func withoutRepeats(results []client.Signal) (kept []client.Signal) {
-	seen := map[string]bool{}
+// withoutReplaced leaves out of a listing each result that a later version of its name has made again: from the same versions
+// with the same options, or with --if-stale because it was out of date.
+func withoutReplaced(results []client.Signal) (kept []client.Signal) {
+	seen, updates := map[string]bool{}, map[string][]*api.Provenance{}
 	for _, s := range slices.Backward(results) {
 		made := s.Made
 		making, _ := json.Marshal([]any{s.Name, made.Input, made.InputChecksum, made.Response, made.Request.Args, made.Result}) // it came as JSON
-		if !seen[string(making)] || s.Withheld {
+		subject, _ := json.Marshal([]any{s.Name, made.Input.Name, made.Response.Name, made.Request.Selection})
+		outdated := slices.ContainsFunc(updates[string(subject)], func(later *api.Provenance) bool {
+			return !made.SameInputs(later) || polyco.Revises(later.Request.Par, made.Request.Par)
+		})
+		if !seen[string(making)] && !outdated || s.Withheld {
 			kept = append(kept, s)
 		}
-		seen[string(making)] = true
+		if seen[string(making)] = true; made.Request.IfStale && !s.Withheld {
+			updates[string(subject)] = append(updates[string(subject)], made)
+		}
 	}
 	slices.Reverse(kept)
 	return kept

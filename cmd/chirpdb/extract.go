@@ -33,7 +33,7 @@ SQL's EXTRACT takes a query of many bursts.`,
 	f.Var((*positiveFlag)(&r.Duration), "duration", "take only so many `seconds` (default: to the end)")
 	f.Float64Var(&r.DM, "dm", 0, "also take the stretch's sweep at this dispersion `measure`")
 	f.Var((*nonEmpty)(&r.Reference), "reference", "with --dm, the `frequency` at which the stretch is timed: band (its centre, the default), or MHz")
-	f.Var((*nonEmpty)(&r.Into), "into", "the new recording's `name` (default: NAME.extract_CODE.USER)")
+	f.Var((*nonEmpty)(&r.Into), "into", "the new recording's `name`, where {} stands for NAME and {source} for its SOURCE (default: NAME.extract_CODE.USER)")
 	for _, name := range []string{"dm", "duration"} {
 		f.Lookup(name).Annotations = map[string][]string{jobOption: nil} // so that a second value is refused
 	}

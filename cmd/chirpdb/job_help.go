@@ -16,7 +16,7 @@ var jobFlagGroups = []struct{ title, names string }{
 	{"Interference", "zap-band zap-time sk zap-by zero-dm keep-interference"},
 	{"Polarisation", "products rm feed-gain feed-phase feed-delay"},
 	{"The result", "edges reference bits most coherent-step axis-dm transform-length definition"},
-	{"Many jobs at once", "if-stale label prefix source observer project owner near radius since until header"},
+	{"Many jobs at once", "if-stale label prefix extracts source observer project owner near radius since until header"},
 	{"How it runs", "key placement method width checkpoint"},
 }
 

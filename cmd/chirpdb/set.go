@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -80,6 +81,6 @@ func describeAccess(w io.Writer, embargoes []client.Embargo) {
 		fmt.Fprintln(w, "access\tpublic")
 	}
 	for _, e := range embargoes {
-		fmt.Fprintf(w, "access\t%s, by the embargo on %s's %s\n", e.Access, e.Owner, e.Signal)
+		fmt.Fprintf(w, "access\t%s, by the embargo on %s's %s\n", e.Access, cmp.Or(e.Owner, "an unknown owner"), e.Signal)
 	}
 }

@@ -29,7 +29,8 @@ type submission struct {
 	client.JobRequest
 	explain, detach bool
 	// find picks the recordings to work on, in place of names.
-	find client.ListRequest
+	find     client.ListRequest
+	extracts bool
 }
 
 func transformCommand(op recipe.Op, use, short string) *cobra.Command {
@@ -56,12 +57,13 @@ and --into, {source} stands for each input's SOURCE.`
 	f.BoolVar(&s.explain, "explain", false, "show the plans and their prices, and run nothing")
 	f.BoolVar(&s.detach, "detach", false, "print the job's ID, or the label of several, and don't wait")
 	f.Var((*nonEmpty)(&s.find.Prefix), "prefix", "in place of names, every recording whose name starts with this `text`")
+	f.BoolVar(&s.extracts, "extracts", false, "in place of whole recordings, take the extracts that the conditions find")
 	whereFlags(f, &s.find.Where, "kind", "label")
 	return cmd
 }
 
 func (s *submission) checkInputs(_ *cobra.Command, names []string) error {
-	if finds := s.find.Prefix != "" || len(s.find.Query()) > 0; finds == (len(names) > 0) {
+	if finds := s.find.Prefix != "" || len(s.find.Query()) > 0 || s.extracts; finds == (len(names) > 0) {
 		return errs.Invalid.Errorf("give either the inputs' names, or conditions such as --source or --prefix that find them")
 	}
 	if s.explain && len(names) != 1 {

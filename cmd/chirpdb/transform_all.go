@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
+	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/client"
 	"github.com/kestrel-ridge/chirpdb/internal/api"
@@ -15,10 +17,9 @@ import (
 // runAll makes a job of each name or, if there are none, of each recording that is found.
 func (s *submission) runAll(ctx context.Context, c *client.Client, names []string, files *optionFiles) error {
 	if len(names) == 0 {
-		s.find.Kind = api.Recording
-		found, err := listAll(ctx, c, s.find)
-		if err != nil || len(found) == 0 {
-			return cmp.Or(err, errs.NotFound.Errorf("no recording meets these conditions: try them with `chirpdb list`"))
+		found, err := s.findInputs(ctx, c)
+		if err != nil {
+			return err
 		}
 		for i, recording := range found {
 			names, files.described[recording.Name] = append(names, recording.Name), &found[i]
@@ -52,4 +53,25 @@ func (s *submission) runAll(ctx context.Context, c *client.Client, names []strin
 		}), refused.Of(len(names)))
 	}
 	return awaitAll(ctx, c, set, refused)
+}
+
+// findInputs returns whole recordings or extracts, and never both. An extract has its source's header, and its samples would count twice.
+func (s *submission) findInputs(ctx context.Context, c *client.Client) ([]client.Signal, error) {
+	s.find.Kind = api.Recording
+	found, err := listAll(ctx, c, s.find)
+	all := len(found)
+	found = slices.DeleteFunc(found, func(v client.Signal) bool { return (v.Extracted != nil) != s.extracts })
+	switch {
+	case err != nil:
+		return nil, err
+	case s.extracts && len(found) == 0:
+		return nil, errs.NotFound.Errorf("no extract meets these conditions: try them with `chirpdb list`")
+	case all == 0:
+		return nil, errs.NotFound.Errorf("no recording meets these conditions: try them with `chirpdb list`")
+	case len(found) == 0:
+		return nil, errs.NotFound.Errorf("only extracts meet these conditions: give --extracts to take those")
+	case !s.extracts && len(found) < all:
+		fmt.Fprintf(os.Stderr, "note: %s left out, for want of --extracts\n", countText(all-len(found), "extract is", "extracts are"))
+	}
+	return found, nil
 }

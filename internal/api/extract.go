@@ -5,7 +5,7 @@ import "github.com/kestrel-ridge/chirpdb/internal/base/signal"
 // ExtractRequest copies a stretch of a recording's original bits into a new recording. It is safe to repeat.
 type ExtractRequest struct {
 	Input string `json:"input"` // NAME or NAME@VERSION
-	// Into is by default the input's name, a code for the stretch, and the user's name.
+	// Into is expanded as a job's is. It is by default the input's name, a code for the stretch, and the user's name.
 	Into string `json:"into,omitempty"`
 	// From and Duration are as for a job.
 	From     string  `json:"from,omitempty"`

@@ -22,7 +22,7 @@ func (s *Signal) RemakeRequest(describe func(signal.Ref) (Signal, error)) (JobRe
 		return JobRequest{}, errs.Invalid.Errorf("%s is a recording, which no job made: if rows are lost, %s", s.Ref(), Remedy(s.Ref(), false))
 	}
 	r, checksums := made.Request, map[signal.Ref]string{made.Input: made.InputChecksum}
-	r.Input, r.Into, r.Key = made.Input.String(), s.Name, ""
+	r.Input, r.Into, r.Key, r.IfStale = made.Input.String(), s.Name, "", false
 	if made.Response.Name != "" {
 		checksums[made.Response] = made.ResponseChecksum
 	}

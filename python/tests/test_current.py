@@ -132,3 +132,18 @@ def test_a_profiles_snr_is_that_of_its_figure_and_near_psrstats(db, name, tmp_pa
         db.export(folded, archive := tmp_path / "profile.ar")
         theirs = subprocess.check_output(["psrstat", "-jFTp", "-Qq", "-c", "snr=pdmp,snr", archive], text=True)
         assert row["snr"] == pytest.approx(float(theirs), rel=0.15)
+
+
+def test_taps_that_are_withdrawn_leave_their_results_stale(db, name, scan):
+    recording, taps = scan("a", A), db.ingest(name, np.ones(3, np.float32))
+
+    def filtered():
+        job = db.filter(recording, taps=name, if_stale=True)
+        return job.result.version, job.current
+
+    assert (filtered(), filtered()) == ((1, False), (1, True))
+    newer = db.ingest(taps.name, np.ones(2, np.float32), append=True)
+    assert filtered() == (2, False)
+    assert db.filter(recording, taps=taps, if_stale=True).current
+    db.drop(newer)
+    assert (filtered(), filtered()) == ((3, False), (3, True))

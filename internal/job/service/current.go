@@ -13,6 +13,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/polyco"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
@@ -78,12 +79,7 @@ func (w *wanted) madeBy(ctx context.Context, i int, made *api.Provenance) (bool,
 		}
 		w.byDefinition[definition] = results
 	}
-	return results != nil && sameInputs(&results[i].Made, made) && sameArgs(results[i].Made.Args(), made.Args()), nil
-}
-
-// sameInputs also tells apart the beginnings of an open ingest, by their checksums.
-func sameInputs(a, b *api.Provenance) bool {
-	return a.Input == b.Input && a.InputChecksum == b.InputChecksum && a.Response == b.Response && a.ResponseChecksum == b.ResponseChecksum
+	return results != nil && results[i].Made.SameInputs(made) && sameArgs(results[i].Made.Args(), made.Args()), nil
 }
 
 // sameArgs compares the arguments in two results' records.
@@ -134,14 +130,18 @@ others:
 
 // stored returns a job that stands for the wanted results, if they are all current.
 func (s *Service) stored(ctx context.Context, w *wanted) (*api.Job, error) {
-	head, err := s.Store.Head(ctx, w.Refs[0].Name)
-	if err != nil {
-		return nil, err
+	var latest []signal.Ref
+	for _, ref := range w.Refs {
+		if head, err := s.Store.Head(ctx, ref.Name); err != nil {
+			return nil, err
+		} else if head.Latest == ref.Version {
+			latest = append(latest, ref)
+		}
 	}
 	job := w.Job
 	job.State, job.Current, job.Results = api.Done, true, slices.Clone(job.Results)
 	for listed, i := range w.listing(w.problem.Recipe) {
-		current, err := s.currentVersion(ctx, w, i, head.Latest == w.Refs[0].Version)
+		current, err := s.currentVersion(ctx, w, i, latest)
 		if current == nil || err != nil {
 			return nil, err
 		}
@@ -153,8 +153,8 @@ func (s *Service) stored(ctx context.Context, w *wanted) (*api.Job, error) {
 }
 
 // currentVersion returns the last version that is result i, unless a later one has replaced it. It need not be its name's latest,
-// since that name may also take other inputs' results, or other stretches'.
-func (s *Service) currentVersion(ctx context.Context, w *wanted, i int, ofLatestInput bool) (current *api.Signal, _ error) {
+// since that name may also take other inputs' results, or other stretches'. latest has those of its inputs that are their names' latest.
+func (s *Service) currentVersion(ctx context.Context, w *wanted, i int, latest []signal.Ref) (current *api.Signal, _ error) {
 	result := &w.byDefinition[w.problem.Recipe.Args.Definition][i]
 	for v, err := range s.resultsCalled(ctx, w.Caller, result.Name) {
 		if err != nil {
@@ -162,12 +162,15 @@ func (s *Service) currentVersion(ctx context.Context, w *wanted, i int, ofLatest
 		} else if v.Made.Input.Name != w.Refs[0].Name {
 			continue
 		}
+		usedOtherVersion := func(ref signal.Ref) bool {
+			return v.Made.Input != ref && v.Made.Response != ref && (v.Made.Input.Name == ref.Name || v.Made.Response.Name == ref.Name)
+		}
 		switch same, err := w.madeBy(ctx, i, v.Made); {
 		case err != nil:
 			return nil, err
 		case same && w.describesInputs(&v):
 			current = &v
-		case v.Made.Input != w.Refs[0] && ofLatestInput: // as after an amendment that has been dropped since
+		case slices.ContainsFunc(latest, usedOtherVersion): // as after an amendment, or new taps, that have been dropped since
 			current = nil
 		case v.Made.Input == w.Refs[0] && polyco.Revises(v.Made.Request.Par, result.Made.Request.Par): // an edit that has been undone since
 			current = nil

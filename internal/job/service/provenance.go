@@ -70,7 +70,7 @@ func (r *record) provenance(problem *worker.Problem, i int, name string) api.Pro
 		Job: r.ID, Input: r.Refs[0], InputChecksum: problem.Inputs[0].Checksum, Release: api.Release, Method: r.Method,
 		Request: api.JobRequest{
 			Args: problem.Recipe.ArgsOf(i), Input: r.Refs[0].String(), Into: name,
-			Method: r.Request.Method, Key: r.Request.Key, Label: r.Request.Label, InputSamples: r.InputSamples,
+			Method: r.Request.Method, Key: r.Request.Key, IfStale: r.Request.IfStale, Label: r.Request.Label, InputSamples: r.InputSamples,
 		},
 		RecordingStart: problem.Inputs[0].RecordingStart(),
 	}

@@ -108,7 +108,7 @@ func versionsView() *view {
 	all := described.and(survives).and(seal...).and(timestamp("last_used", func(g gauged) time.Time { return g.used }))
 	return newView(query.Table{Name: "versions", Keys: []string{"name", "version"}}, all, func(r *reader, request query.Request, each func(gauged) bool) error {
 		var failure error
-		gauge := r.Store.NewGauge()
+		gauge, lastUsed := r.Store.NewGauge(), r.Store.LastUses(r.fixed)
 		err := r.versions(request, func(sig s) bool {
 			g := gauged{Signal: sig}
 			if request.Needs(len(described)) {
@@ -117,7 +117,7 @@ func versionsView() *view {
 				}
 			}
 			if failure == nil && request.Needs(len(all)-1) {
-				g.used, failure = r.Store.LastUsed(r.fixed, sig.Ref())
+				g.used, failure = lastUsed(sig.Ref())
 			}
 			return failure == nil && each(g)
 		})

@@ -41,7 +41,9 @@ func (in *Ingester) Extract(ctx context.Context, caller api.Caller, r api.Extrac
 	if err != nil {
 		return signal.Ref{}, err
 	}
-	if r.Into == "" {
+	if r.Into, err = api.ExpandInto(r.Into, &src.Signal); err != nil {
+		return signal.Ref{}, err
+	} else if r.Into == "" {
 		veil, err := user.Veil(ctx, s.Catalog, src.IDs)
 		if err != nil {
 			return signal.Ref{}, err

@@ -240,3 +240,32 @@ func TestAUseIsSavedForAJoinsMembersAndGoesWithItsVersion(t *testing.T) {
 		c.expectNone("table/used/")
 	})
 }
+
+func TestAListingHasEachVersionsLastUse(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3)
+		s, at := c.stores[0], time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+		var refs []signal.Ref
+		used := map[signal.Ref]time.Time{}
+		for _, name := range []string{"a", "a.b", "b"} {
+			var ops []catalog.Op
+			for v := range int64(90) {
+				ref := signal.Ref{Name: name, Version: v + 1}
+				if refs = append(refs, ref); v%3 != 2 {
+					used[ref] = at.Add(time.Duration(len(refs)) * time.Hour)
+					ops = append(ops, version.Used(ref, used[ref]))
+				}
+			}
+			c.must(s.Commit(c.ctx, nil, ops...))
+		}
+		for range 2 {
+			lastUsed := s.LastUses(c.ctx)
+			for _, ref := range refs {
+				if got, err := lastUsed(ref); err != nil || !got.Equal(used[ref]) {
+					t.Fatalf("%s was last used at %s, not at %s: %v", ref, used[ref], got, err)
+				}
+			}
+			slices.Reverse(refs)
+		}
+	})
+}

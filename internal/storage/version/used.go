@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -87,4 +88,27 @@ func (s *Store) LastUsed(ctx context.Context, ref signal.Ref) (at time.Time, _ e
 		err = e.Decode(&at)
 	}
 	return at, err
+}
+
+// LastUses returns a LastUsed for a listing. It reads ahead in a listing's order, in pages that start short.
+func (s *Store) LastUses(ctx context.Context) func(signal.Ref) (time.Time, error) {
+	var (
+		page  []catalog.Entry
+		after string // the page has every key from here on, up to its last or, if it is short, to the end
+		limit int
+	)
+	return func(ref signal.Ref) (at time.Time, err error) {
+		key := RefKey(usedPrefix, ref)
+		if key <= after || len(page) == limit && (limit == 0 || key > page[limit-1].Key) {
+			after, limit = RefKey(usedPrefix, signal.Ref{Name: ref.Name, Version: ref.Version - 1}), min(max(16, 8*limit), 1000)
+			if page, _, err = s.Catalog.List(ctx, usedPrefix, catalog.ListOptions{After: after, Limit: limit}); err != nil {
+				page, limit = nil, 0
+				return at, err
+			}
+		}
+		if i, found := slices.BinarySearchFunc(page, key, func(e catalog.Entry, key string) int { return strings.Compare(e.Key, key) }); found {
+			err = page[i].Decode(&at)
+		}
+		return at, err
+	}
 }
