@@ -1,7 +1,7 @@
 # The price of work in a crowd
 
 **Problem.** In a burst the processors are full, so the jobs' total work sets the p95. On 93 nodes a sample cost 135 ns of the processors, though a lone job on four nodes costs about 45.
-The aim was a third of f4416be1's p95, from 0.6. **It was missed:** prices gain about an eighth.
+The aim was a third of f4416be1's p95, from 0.6. **It was missed:** prices gained about an eighth in the trials below.
 
 ## What a plan really costs
 
@@ -42,7 +42,7 @@ Thrift saves a fifth of the processors' time. But the slowest jobs were then on 
 - **A forced width that must wait holds up only its own user.**
 
 These are geometric means over eight seeds of the model, with the rings' caches full from the start. `crowd` is `-suite crowd -for 48`, and the mix is `-suite large -rate 1.3 -for 64 -folds 0.25 -log2 29`. The constants were chosen on these seeds.
-The second and third rows price work as the trials did, and the last two as was kept.
+The second and third rows price work as the trials did, and the last three as was kept.
 
 | | `crowd`: p50, p95 | Wire bytes a sample | The mix, without 2^33: p50, p95 | Its 2^33 jobs: mean, worst |
 |---|---|---|---|---|
@@ -50,7 +50,19 @@ The second and third rows price work as the trials did, and the last two as was 
 | Dearer nodes and tasks alone | 2.62, 5.37 | 6.9 | 2.54, 6.30 | 12.0, 22.0 |
 | And a thrift of 8, with 6 expected | 2.48, 5.09 | 5.0 | 2.45, 5.73 | 11.3, 20.9 |
 | And a bound | 2.44, 4.90 | 5.4 | 2.41, 5.57 | 11.9, 21.6 |
-| Kept | 2.40, 4.97 | 5.2 | 2.39, 5.56 | 11.4, 20.4 |
+| And a thrift that grows with the users who are delayed | 2.40, 4.97 | 5.2 | 2.39, 5.56 | 11.4, 20.4 |
+| Or with all who have jobs, as in a burst (kept) | 2.36, 4.69 | 5.1 | 2.36, 5.41 | 11.2, 19.7 |
+
+**On new seeds the gain is smaller.** These are seeds 21 to 26 of the model as it is, whose caches start empty. `large` is `-suite large -for 96 -folds 0.2`.
+
+| p50, p95 | `crowd` | The mix | `large` | The worst job of 2^33 in the last two |
+|---|---|---|---|---|
+| As it was | 2.77, 6.90 | 2.89, 7.13 | 3.75, 10.9 | 27.2, 30.2 |
+| All but the last row above | 2.68, 6.72 | 2.97, 6.91 | 3.87, 10.3 | 23.9, 25.8 |
+| All, with splits where their rows are kept too | 2.49, 6.44 | 2.73, 6.74 | 3.73, 10.3 | 25.1, 26.6 |
+
+The first and last of those builds also ran in turn on 21 real nodes, on a busy machine. Their p95s were 7.7 and 5.7, 5.9 and 3.0, and 6.1 and 8.6, which is mostly noise. Wire bytes a sample fell from 6.8 to 5.6.
+For 48 lone jobs in the model, the first two builds had a geometric mean of 2.10 s each. A flood's cost to other users was not measured on real nodes.
 
 ## What failed
 
@@ -64,3 +76,4 @@ The second and third rows price work as the trials did, and the last two as was 
 ## What is left
 
 With half as many nodes for each job, a sample still costs about 110 ns and 9.5 wire bytes. No price removes that, and a narrower job takes longer than the work that it saves.
+A job of 2^33 samples amid a crowd still takes twice its time alone in the model, and at worst over four times.
