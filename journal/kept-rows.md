@@ -68,8 +68,9 @@ These are c404103f and the same with this change, before [work was priced higher
 The first real run was also that machine's first, and those are always dearer, so its pair shows nothing. Four results of each run were checked, and no job failed.
 In 48 s few of 93 nodes keep much. A longer crowd should gain more, but none was run.
 
-In the model, 100 lone jobs and 100 with a crash took as long as before, to 0.2%, and redid no more. No lone job was timed on real processes.
-The sixth job in a row on a sealed signal sent 0.7 to 1.2 bytes a sample there, against 1.3 to 2.3.
+In the model, 100 lone jobs and 100 with a crash took as long as before, to 0.2%, and redid no more.
+On 14 real nodes, lone jobs on 2^26 samples were run eight times over, with work already priced higher. These are medians of the last six, in three turns on a shared machine.
+Even: 0.79, 0.65 and 0.65 s before, and 0.76, 0.54 and 0.76 after. Packed: 0.79, 0.62 and 0.66 before, and 0.71, 0.65 and 0.60 after, with 0.7 to 0.9 bytes a sample against 1.1 to 1.4.
 
 ## What failed
 
