@@ -70,13 +70,24 @@ func (s Source) rows() int {
 
 // withoutEndGaps returns the source as release 0.3.0.dev0 and those before it read it, and whether that differs.
 func (s Source) withoutEndGaps() (Source, bool) {
-	lead, trail, read := s.leadingGap, *cmp.Or(s.trailingGap, new(int64)), s.Read
-	s.leadingGap, s.trailingGap, s.spooled = 0, nil, nil // its batches are not those that the spool has marked
-	if s.derived.Skipped == 0 {
-		s.derived.Epoch = s.Meta.Start
+	lead, trail := s.leadingGap, *cmp.Or(s.trailingGap, new(int64))
+	s = s.after(lead)
+	s.trailingGap, s.spooled = nil, nil // its batches are not those that the spool has marked
+	s.Meta.Samples = max(0, s.Meta.Samples-lead-trail)
+	return s, lead+trail > 0
+}
+
+// after returns a source that begins so many samples later. The caller sees to its length.
+func (s Source) after(lead int64) Source {
+	read := s.Read
+	s.leadingGap = max(0, s.leadingGap-lead)
+	if s.Meta.Start != (Time{}) {
+		if s.derived.Skipped == 0 {
+			s.derived.Epoch = s.Meta.Start
+		}
+		s.derived.Skipped += lead
+		s.Meta.Start = s.Meta.Start.AddSamples(lead, s.Meta.Rate)
 	}
-	s.derived.Skipped += lead
-	s.Meta.Start, s.Meta.Samples = s.Meta.Start.AddSamples(lead, s.Meta.Rate), max(0, s.Meta.Samples-lead-trail)
 	s.Read = func(dst []byte, from, to int64) (int64, []Gap, error) {
 		n, gaps, err := read(dst, from+lead, to+lead)
 		for i := range gaps {
@@ -84,7 +95,7 @@ func (s Source) withoutEndGaps() (Source, bool) {
 		}
 		return n, gaps, err
 	}
-	return s, lead+trail > 0
+	return s
 }
 
 // OpenRecording reads the headers of one observation's files.
@@ -203,7 +214,7 @@ func (c *Client) Ingest(ctx context.Context, name string, source Source, o Inges
 		return c.Info(ctx, begun.String())
 	}
 	samples, err := in.sendAll(ctx)
-	if source.spooled != nil && passes(err) { // it will be sent again, so nobody should close it
+	if source.spooled != nil && err != nil { // its spool has the rest, and says what to do
 		return SignalInfo{}, err
 	} else if err != nil {
 		return SignalInfo{}, fmt.Errorf("%s is left open with the batches saved so far (%s): %w", begun.Ref, remedy, err)
@@ -326,8 +337,11 @@ func (in *ingest) checkWhole() error {
 	if length-*cmp.Or(in.source.trailingGap, new(int64)) <= end && in.leftOut.Load() == 0 {
 		return nil
 	}
-	kept := end - in.leftOut.Load()
-	if !in.Intact && slices.ContainsFunc(in.Stored, func(s api.Stretch) bool { return s.Resend }) {
+	kept, resent := end-in.leftOut.Load(), slices.ContainsFunc(in.Stored, func(s api.Stretch) bool { return s.Resend })
+	if in.source.spooled != nil {
+		return in.source.spooled.closedShort(in.Ref, end, kept == end && !resent && end%in.BatchSamples == 0)
+	}
+	if !in.Intact && resent {
 		return errs.Exists.Errorf("the lost rows of %s are stored again, but it was closed after %d samples of this source, which has more: to store them all, choose another name", in.Ref, kept)
 	}
 	return errs.Exists.Errorf("%s was closed after %d samples of this source, which has more: drop it and ingest the source again, or choose another name", in.Ref, kept)

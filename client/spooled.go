@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -10,7 +11,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/astro/format"
@@ -27,6 +27,8 @@ const spoolFormat = 1
 //  3. Mark is saved before the bytes that it makes needless are deleted. Its own batch is acknowledged too,
 //     so sending that again has the cluster check that the reader has resumed at the right place.
 //  4. Samples is saved before the version is closed, and then only that is repeated.
+//
+// If somebody else closes the version, the steps begin again for the rest of the pipe, with a larger Skip.
 type spoolRecord struct {
 	Format int `json:"format"`
 	// Cluster and User are empty if the credentials could not be read.
@@ -41,21 +43,50 @@ type spoolRecord struct {
 	Ref     Ref         `json:"ref,omitzero"`
 	Mark    format.Mark `json:"mark,omitzero"`
 	Samples int64       `json:"samples,omitempty"`
+	// Skip counts the pipe's samples that went to an earlier version. Mark counts them too, and Samples does not.
+	Skip int64 `json:"skip,omitempty"`
 	// Refused is the last failure, if it won't pass by itself.
 	Refused string `json:"refused,omitempty"`
 }
 
+var (
+	errLaterSpool = errs.Corrupt.Errorf("its record is a later release's")
+	// errGoOn says that the spool has a new record, and needs another pass.
+	errGoOn = errors.New("the rest of the pipe is appended")
+)
+
+// stranded is a failure after which only Salvage can store a spool.
+type stranded struct{ error }
+
+func (s stranded) Unwrap() error { return s.error }
+
 func readSpoolRecord(dir string) (r spoolRecord, _ error) {
 	text, err := intake.Record(dir)
-	if err != nil {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return r, err
-	} else if len(text) == 0 { // it is being made
-		return r, fs.ErrNotExist
+	} else if len(text) == 0 { // it is being made or removed, unless it has parts
+		if s, err := intake.Look(dir); err != nil || s.End() == 0 {
+			return r, fs.ErrNotExist
+		}
+		text, _ = intake.Record(dir) // which is written before any part
 	}
-	if err := json.Unmarshal(text, &r); err != nil || r.Format != spoolFormat {
-		return r, errs.Corrupt.Errorf("its record is damaged, or is a later release's")
+	if err := json.Unmarshal(text, &r); r.Format > spoolFormat {
+		return spoolRecord{}, errLaterSpool
+	} else if err != nil || r.Format != spoolFormat {
+		return spoolRecord{}, errs.Corrupt.Errorf("its record is damaged, so store it with `chirpdb ingest NAME %s`", quote(dir))
 	}
 	return r, nil
+}
+
+func (r *spoolRecord) check() error {
+	if _, err := json.Marshal(r); err != nil {
+		return errs.Invalid.Errorf("an option has a number that is not finite: %w", err)
+	}
+	return nil
+}
+
+func (r *spoolRecord) sameUser(other spoolRecord) bool {
+	return r.Cluster == other.Cluster && r.User == other.User
 }
 
 // mayTakeUp refuses an earlier spool of the same name that is for another cluster or user, or for other readers than r names.
@@ -64,7 +95,7 @@ func (r *spoolRecord) mayTakeUp(earlier spoolRecord) error {
 	switch {
 	case earlier.Cluster == "" && earlier.Credentials != r.Credentials:
 		return errs.Denied.Errorf("it is for the credentials in %s", earlier.Credentials)
-	case earlier.Cluster != "" && (earlier.Cluster != r.Cluster || earlier.User != r.User):
+	case earlier.Cluster != "" && !r.sameUser(earlier):
 		return errs.Denied.Errorf("it is for %s of cluster %s, whose credentials were in %s", earlier.User, earlier.Cluster, earlier.Credentials)
 	case asked.Project != "" && asked.Project != was.Project, asked.Owner != "" && asked.Owner != was.Owner,
 		(asked.NeverPublic || !asked.PublicFrom.IsZero()) && !asked.PublicFrom.Equal(was.PublicFrom.Time):
@@ -78,6 +109,7 @@ type spooled struct {
 	*intake.Spool
 	mu sync.Mutex // guards the record, and a pass's batches, while any are on their way
 	spoolRecord
+	replays []*replayed
 }
 
 func (s *spooled) encode() []byte {
@@ -93,23 +125,35 @@ func (s *spooled) save(change func()) {
 	_ = s.Save(s.encode()) // a failing disk must not stop the ingest, and the spool says so itself
 }
 
-// remedy says how to send a spool that is kept, and may have the whole of its pipe.
-func (s *spooled) remedy(whole bool) string {
-	quote := func(word string) string { return "'" + strings.ReplaceAll(word, "'", `'\''`) + "'" }
+func quote(word string) string { return "'" + strings.ReplaceAll(word, "'", `'\''`) + "'" }
+
+// remedy says how to send a spool that is kept after some failure.
+func (s *spooled) remedy(failure error) string {
 	remedy := fmt.Sprintf("To send them, run\n  chirpdb ingest %s - --cluster %s --spool %s </dev/null", quote(s.Name), quote(s.Credentials), quote(filepath.Dir(s.Dir)))
-	if !whole || s.Refused == "" && s.Cluster != "" {
-		return remedy
+	salvage := fmt.Sprintf("\n  chirpdb ingest NAME %s --cluster %s", quote(s.Dir), quote(s.Credentials))
+	if _, is := errors.AsType[stranded](failure); is {
+		remedy = "To store them all the same, under a new name, run" + salvage
+	} else if s.Refused != "" || s.Cluster == "" {
+		remedy += "\nor, for another name or other options," + salvage
 	}
-	var access string
-	for _, flag := range [][2]string{{"--project", s.Options.Project}, {"--owner", s.Options.Owner}} {
-		if flag[1] != "" {
-			access += " " + flag[0] + " " + quote(flag[1])
-		}
+	if !s.Whole() {
+		remedy = fmt.Sprintf("They are not all of it, so don't drop what %s has. %s", s.Name, remedy)
 	}
-	if from := s.Options.PublicFrom; !from.IsZero() {
-		access += " --public-from " + from.Format(time.RFC3339)
+	return remedy
+}
+
+// start returns when the pipe's first sample was taken, and whether its header can be read.
+func (s *spooled) start(ctx context.Context) (Time, bool) {
+	r, err := s.open(ctx, s.Dir, format.Mark{})
+	if err != nil {
+		return Time{}, false
 	}
-	return fmt.Sprintf("%s\nor, for another name or other options, run this and then delete that directory:\n  cat %s/*.raw | chirpdb ingest NAME -%s", remedy, quote(s.Dir), access)
+	defer r.Close()
+	return r.Meta.Start, true
+}
+
+func (s *spooled) open(ctx context.Context, label string, m format.Mark) (*Recording, error) {
+	return format.OpenStream(label, func(p []byte, at int64) (int, error) { return s.read(ctx, p, at) }, s.Overrides, m)
 }
 
 // pass makes one attempt to store a spool, from its last mark on.
@@ -120,18 +164,24 @@ func (s *spooled) pass(ctx context.Context, c *Client, label string, saved func(
 	}
 	reading, stop := context.WithCancel(ctx)
 	defer stop()
-	r, err := format.OpenStream(label, func(p []byte, at int64) (int, error) { return s.ReadAt(reading, p, at) }, s.Overrides, s.Mark)
+	r, err := s.open(reading, label, s.Mark)
 	if err != nil {
 		return SignalInfo{}, nil, err
 	}
 	defer r.Close()
-	p, source, o := &spoolPass{spooled: s, start: s.Mark.Sample, stop: stop}, FromRecording(r), s.Options
+	p, source, o := &spoolPass{spooled: s, start: max(0, s.Mark.Sample-s.Skip), stop: stop}, FromRecording(r), s.Options
+	if s.Skip > 0 && r.Meta.Kind.Detected() {
+		return SignalInfo{}, nil, errs.Invalid.Errorf("a %s can't be stored in parts: export it again", r.Meta.Kind)
+	} else if s.Skip > 0 {
+		source = source.after(s.Skip)
+	}
+	read := source.Read
 	source.Fingerprint, source.spooled, o.Saved = s.Source, p, saved
 	source.Read = func(dst []byte, from, to int64) (int64, []Gap, error) {
-		n, gaps, err := r.Read(dst, from, to)
+		n, gaps, err := read(dst, from, to)
 		if n > 0 {
 			b := markedBatch{from: from}
-			b.mark, b.marked = r.Mark(from)
+			b.mark, b.marked = r.Mark(s.Skip + from)
 			s.mu.Lock()
 			defer s.mu.Unlock()
 			p.batches = append(p.batches, b)
@@ -171,13 +221,21 @@ func (p *spoolPass) rejoin(ctx context.Context, c *Client, r api.IngestRequest) 
 	}
 	r.Last = new(int64(-1)) // which is never right, so nothing is opened
 	begun, err := call[api.Ingest](ctx, c, brief, post("/v1/ingest", r))
-	if err == nil && (begun.Version == 0 || p.Ref.Version != 0 && begun.Ref != p.Ref) {
-		err = errs.NotFound.Errorf("it has been dropped, or closed and appended to")
-	}
-	if errors.Is(err, errs.NotFound) || errors.Is(err, errs.Exists) {
-		err = fmt.Errorf("the version of %s that has the start of this pipe can't be resumed: %w", p.Name, err)
+	gone := errors.Is(err, errs.NotFound) || err == nil && (begun.Version == 0 || p.Ref.Version != 0 && begun.Ref != p.Ref)
+	if gone || errors.Is(err, errs.Exists) { // the cluster's words would advise a drop
+		return api.Ingest{}, stranded{errs.Exists.Errorf("the version of %s that this pipe began can't be resumed: it has been dropped, closed with gaps, or changed since", p.Name)}
 	}
 	return begun, err
+}
+
+// closedShort takes the news that somebody closed the pipe's version at some sample. If that is between two batches,
+// and all before it are there, the rest is made an append.
+func (p *spoolPass) closedShort(ref Ref, end int64, follows bool) error {
+	if !follows {
+		return stranded{errs.Exists.Errorf("%s was closed without some of this pipe's samples", ref)}
+	}
+	p.save(func() { p.Skip, p.Source, p.Ref, p.Options.Append = p.Skip+end, rand.Text(), Ref{}, true })
+	return fmt.Errorf("%s was closed after %d samples of this pipe, so %w", ref, end, errGoOn)
 }
 
 // begun notes the pipe's version. A closed one may be another source's, which it is only compared with.

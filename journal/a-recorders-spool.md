@@ -35,8 +35,22 @@ Every node was stopped for 150 s, under one recorder of 3 MB/s and before anothe
 Reading 8-bit DADA of two polarisations takes about as long to search for headers as to rearrange. Sharing both among goroutines gave 0.78, 0.92 and 1.46 GB/s for the reader alone,
 against 1.13, 1.25 and 1.28, on three cores that others were using. Whole ingests showed no gain, so it was not taken. It deserves a quiet machine.
 
+## States that stranded samples
+
+At first a spool could only resume its own open version, and any new pipe of its name sent it and closed that.
+
+| State | At first | Now |
+|---|---|---|
+| The version was closed. | Nothing stored the rest, and the error advised a drop. | The saved batches are compared, and the rest is appended. |
+| It was dropped, or closed with gaps. | The same. | The spool's directory is an input, stored from its mark on under any name. This replaced the advice to `cat` the parts, which was wrong for a trimmed spool and lost an append's privacy. |
+| The pipe is played again. | The old spool closed the version short, and the new pipe was refused. | The first MiB decides that it takes over the version, and all of the bytes decide that the old spool may go. |
+| The recorder lost power. | Zeros were stored as samples. An empty record hid the spool, and the header was never synced. | The lock file has the boot's ID. A spool of another boot that was never synced is searched for pages that end in zeros. |
+
+Refusing a replay, as 0.4.0 did, was as safe, but left a second spool whose remedy closed the first one short. Deleting the old spool as soon as it has been matched would swap synced bytes for unsynced ones,
+so both stay until the command ends, and after a second kill the longer is sent. Searching every spool for zeros would refuse, after a mere kill, those of recorders that write zeros for lost packets.
+
 ## Left out
 
-- Knowing a pipe that is played again from its start. It would take over the old spool's version, and two spools would then share one source. It is refused and kept instead.
+- Marking a power cut's zeros as gaps. Each format would have to turn bytes into samples.
 - Checksums in the spool. They need the bytes in user memory, which gives up the atomic move.
 - Syncing the parts while the command runs. A calm pipe's bytes are deleted before they reach the disk.

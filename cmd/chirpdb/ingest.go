@@ -32,11 +32,19 @@ restores any of its rows that the cluster has lost.
 
 A pipe is read into a spool on this machine, where its bytes wait until the
 cluster has saved them. If the command is stopped, send the rest with
-chirpdb ingest NAME - </dev/null`,
+chirpdb ingest NAME - </dev/null
+To store a spool under any name, give its directory as the FILE.`,
 		Args: cobra.MinimumNArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			name := args[0]
 			options.NeverPublic = cmd.Flags().Changed("public-from") && options.PublicFrom.IsZero()
+			pipe.Credentials, pipe.Connect, pipe.Overrides, pipe.Note = global.cluster, connect, overrides, printNote
+			if len(args) == 2 && client.IsSpool(args[1]) {
+				return showIngest(name, 0, options, func(o client.IngestOptions) (client.SignalInfo, []string, error) {
+					info, err := pipe.Salvage(cmd.Context(), name, args[1], o)
+					return info, nil, err
+				})
+			}
 			var err error
 			if pipe.File, err = openPipe(args[1:]); err != nil {
 				return err
@@ -46,7 +54,6 @@ chirpdb ingest NAME - </dev/null`,
 				})(cmd, args)
 			}
 			defer pipe.File.Close()
-			pipe.Credentials, pipe.Connect, pipe.Overrides, pipe.Note = global.cluster, connect, overrides, printNote
 			return showIngest(name, 0, options, func(o client.IngestOptions) (client.SignalInfo, []string, error) {
 				info, err := pipe.Ingest(cmd.Context(), name, o)
 				return info, nil, err

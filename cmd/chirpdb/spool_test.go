@@ -44,8 +44,11 @@ type piped struct {
 }
 
 func (r recorder) start(cluster string, args ...string) *piped {
-	p := &piped{t: r.t, Cmd: exec.CommandContext(r.t.Context(), clustertest.Binary(r.t),
-		append([]string{"ingest", r.name, "-", "--via", "0", "--cluster", cluster, "--spool", r.spools}, args...)...)}
+	return r.command(append([]string{"ingest", r.name, "-", "--via", "0", "--cluster", cluster, "--spool", r.spools}, args...)...)
+}
+
+func (r recorder) command(args ...string) *piped {
+	p := &piped{t: r.t, Cmd: exec.CommandContext(r.t.Context(), clustertest.Binary(r.t), args...)}
 	pipe, err1 := p.StdinPipe()
 	said, err2 := p.StderrPipe()
 	succeed(r.t, errors.Join(err1, err2, p.Start()))
@@ -141,6 +144,17 @@ func (r recorder) away() (dir string, back *atomic.Bool) {
 	}), back
 }
 
+// batchOf returns the index of the batch that a request sends: 0 if it is another request, and -1 if it has no JSON.
+func batchOf(request *http.Request) int64 {
+	var b api.Batch
+	body, _ := io.ReadAll(request.Body)
+	request.Body = io.NopCloser(bytes.NewReader(body))
+	if json.NewDecoder(bytes.NewReader(body)).Decode(&b) != nil {
+		return -1
+	}
+	return b.Index
+}
+
 // stalling returns a way to the cluster that never answers some calls, having delivered them or not. await waits for the first.
 func (r recorder) stalling(path string, batch int64, deliver bool) (dir string, await func()) {
 	var stalled atomic.Bool
@@ -149,10 +163,7 @@ func (r recorder) stalling(path string, batch int64, deliver bool) (dir string, 
 	}
 	return r.tap(func(proxy http.Handler) http.Handler {
 		return http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
-			var b api.Batch
-			body, _ := io.ReadAll(request.Body)
-			request.Body = io.NopCloser(bytes.NewReader(body))
-			if request.URL.Path != path || json.NewDecoder(bytes.NewReader(body)).Decode(&b) != nil || b.Index != batch {
+			if request.URL.Path != path || batchOf(request) != batch {
 				proxy.ServeHTTP(w, request)
 				return
 			}
@@ -166,6 +177,12 @@ func (r recorder) stalling(path string, batch int64, deliver bool) (dir string, 
 			panic(http.ErrAbortHandler)
 		})
 	}), await
+}
+
+// later returns the scan, as if so many had come before it.
+func (r recorder) later(scans int) []byte {
+	header := regexp.MustCompile(`OBS_OFFSET +0`).ReplaceAll(r.scan[:4096], fmt.Append(nil, "OBS_OFFSET ", scans*(len(r.scan)-4096)))
+	return slices.Concat(append(header, make([]byte, 100)...)[:4096], r.scan[4096:])
 }
 
 // recorders returns a maker of recorders that share a cluster and a scan, of two bytes a sample.
@@ -199,6 +216,7 @@ func TestASpoolThatHasBeenTrimmedIsResumedAfterAKill(t *testing.T) {
 
 	dir, stalled = r.stalling("/v1/ingest/batch", 3, false)
 	p = r.start(dir)
+	p.pipe.Close()
 	stalled()
 	p.kill(syscall.SIGTERM, "are kept in")
 	r.start(r.Dir).end(true, "")
@@ -232,10 +250,6 @@ func TestASpool(t *testing.T) {
 			})
 		}
 	}
-	later := func(r recorder, scans int) []byte { // the scan, as if so many had come before it
-		header := regexp.MustCompile(`OBS_OFFSET +0`).ReplaceAll(r.scan[:4096], fmt.Append(nil, "OBS_OFFSET ", scans*(len(r.scan)-4096)))
-		return slices.Concat(append(header, make([]byte, 100)...)[:4096], r.scan[4096:])
-	}
 	wantScans := func(r recorder, scans int64) {
 		if info, err := r.admin.Info(r.t.Context(), r.name); err != nil || info.Version != scans || info.Samples != scans*1200000 || info.GapSamples != 0 {
 			r.t.Fatalf("%s has %d samples, want %d scans: %v", info.Ref(), info.Samples, scans, err)
@@ -245,9 +259,9 @@ func TestASpool(t *testing.T) {
 	run("appends_once_though_overtaken", func(r recorder) {
 		r.start(r.Dir).write(r.scan).end(true, "")
 		other := r
-		r.scan, other.spools = later(r, 1), r.t.TempDir()
+		r.scan, other.spools = r.later(1), r.t.TempDir()
 		killedAt(r, "/v1/ingest/close", true, "--append")
-		other.start(r.Dir, "--append").write(later(other, 2)).end(true, "")
+		other.start(r.Dir, "--append").write(other.later(2)).end(true, "")
 		r.start(r.Dir).end(true, "@2 is stored")
 		wantScans(r, 3)
 	})
@@ -257,7 +271,7 @@ func TestASpool(t *testing.T) {
 		first.pipe.Close()
 		first.await("until the cluster takes them")
 		r.start(r.Dir).end(false, "another command")
-		second := r.start(r.Dir, "--append").write(later(r, 1)).await("waiting for the command")
+		second := r.start(r.Dir, "--append").write(r.later(1)).await("waiting for the command")
 		back.Store(true)
 		first.end(true, "")
 		second.end(true, "")
@@ -268,9 +282,9 @@ func TestASpool(t *testing.T) {
 		r.run(true, "drop", r.name)
 		r.start(r.Dir).end(false, "can't be resumed")
 		r.wantNoSignal()
-		r.start(r.Dir).write(r.scan).end(true, "is left as it is")
+		r.start(r.Dir).write(r.scan).end(true, "")
 		r.wantStored(r.name, 2)
-		r.wantSpools(1)
+		r.wantSpools(0)
 	})
 	run("keeps_its_user_name_and_project", func(r recorder) {
 		r.run(true, "project", "add", "secret")
@@ -298,8 +312,8 @@ func TestASpool(t *testing.T) {
 	run("keeps_all_after_a_fault_of_format", func(r recorder) {
 		r.run(true, "project", "add", "hidden")
 		p := r.start(r.Dir, "--npol", "2", "--project", "hidden").write(r.scan[:100_000]).await("the pipe is still read")
-		_, remedy, _ := strings.Cut(p.write(r.scan[100_000:]).end(false, "--npol does not apply"), "\n  cat ")
-		shell := exec.Command("sh", "-ec", "cat "+strings.Replace(remedy, "chirpdb ingest NAME", `"$0" --cluster "$1" ingest `+r.name, 1), clustertest.Binary(r.t), r.Dir)
+		_, remedy, _ := strings.Cut(p.write(r.scan[100_000:]).end(false, "--npol does not apply"), "\n  chirpdb ingest NAME ")
+		shell := exec.Command("sh", "-ec", `"$0" ingest "$1" `+remedy, clustertest.Binary(r.t), r.name)
 		if said, err := shell.CombinedOutput(); err != nil || r.wantStored(r.name, 1).Project != "hidden" {
 			r.t.Errorf("%s: %v: %s", remedy, err, said)
 		}

@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"os"
@@ -31,25 +32,59 @@ func List(root string) (dirs []string) {
 // Record returns a spool's record. It may change unless the caller has adopted the spool.
 func Record(dir string) ([]byte, error) { return os.ReadFile(filepath.Join(dir, recordName)) }
 
-// Adopt locks a spool that another process has left. It ends where that stopped reading the pipe.
-func Adopt(dir string) (*Spool, error) {
+// Is reports whether a path is a spool's directory.
+func Is(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && info.IsDir() && strings.HasPrefix(filepath.Base(path), dirPrefix)
+}
+
+// Look returns a spool as it is now, for End, Missing and Matches. Another process may be at work on it.
+func Look(dir string) (_ *Spool, err error) {
 	s := &Spool{Dir: dir, stop: func() {}, stopped: make(chan struct{}), changed: make(chan struct{}), ended: io.EOF}
 	close(s.stopped)
-	var err error
-	if s.lock, err = lock(dir); err != nil {
-		return nil, err
-	}
-	if s.record, err = Record(dir); err == nil {
-		s.parts, err = s.partsOnDisk()
-	}
-	if err != nil {
-		s.lock.Close()
-		return nil, err
-	}
-	if len(s.parts) > 0 {
+	if s.parts, err = s.partsOnDisk(); len(s.parts) > 0 {
 		s.end = s.parts[len(s.parts)-1].to
 	}
+	return s, err
+}
+
+// Adopt locks a spool that another process has left. It ends where that stopped reading the pipe.
+// The caller must end with Keep, Remove or Release.
+func Adopt(dir string) (*Spool, error) {
+	held, err := lock(dir)
+	if err != nil {
+		return nil, err
+	}
+	s, err := Look(dir)
+	if err == nil {
+		if s.record, err = Record(dir); errors.Is(err, os.ErrNotExist) && s.end > 0 { // a power cut may take it
+			err = nil
+		}
+	}
+	if err != nil {
+		held.Close()
+		return nil, err
+	}
+	s.lock, s.doubtful = held, !trusted(dir)
 	return s, nil
+}
+
+// Release unlocks an adopted spool.
+func (s *Spool) Release() { s.lock.Close() }
+
+// Matches reports whether an adopted spool has no other bytes than these, from some offset on. It may lack some.
+func (s *Spool) Matches(data []byte, at int64) bool {
+	for _, p := range s.parts {
+		from, to := max(p.from, at), min(p.to, at+int64(len(data)))
+		if from >= to {
+			continue
+		}
+		own := make([]byte, to-from)
+		if _, err := s.readPart(p, own, from); err != nil || !bytes.Equal(own, data[from-at:to-at]) {
+			return false
+		}
+	}
+	return true
 }
 
 func lock(dir string) (*os.File, error) {

@@ -5,7 +5,7 @@
 //
 // Invariants:
 //  1. A byte leaves the spool only through Trim or Remove.
-//  2. No part is on disk without a record.
+//  2. No part is on disk without a record, except after a power cut.
 //  3. A full spool never starves a reader that has nothing on its way, since only that reader can make room.
 package intake
 
@@ -42,6 +42,10 @@ type Spool struct {
 	filing sync.Mutex // held while the record or the directory changes, and taken before mu
 	lock   *os.File   // nil until the directory is made
 	record []byte
+	synced bool // the parts before the trimmed ones are
+
+	doubtful bool // it was adopted, and its machine has restarted without syncing it
+	padded   []Stretch
 
 	mu      sync.Mutex
 	changed chan struct{} // closed and replaced at each change below
@@ -86,6 +90,9 @@ func (s *Spool) await(ctx context.Context, ready func() bool) bool {
 
 // ReadAt reads some bytes, waiting until there are any. After the pipe's last it returns io.EOF.
 func (s *Spool) ReadAt(ctx context.Context, dst []byte, at int64) (int, error) {
+	if n := s.readPadding(dst, at); n > 0 {
+		return n, nil
+	}
 	var p part
 	var err error
 	s.update(func() { s.starved = at >= s.end })
@@ -109,6 +116,10 @@ func (s *Spool) ReadAt(ctx context.Context, dst []byte, at int64) (int, error) {
 	case p.data != nil:
 		return copy(dst, p.data[at-p.from:]), nil
 	}
+	return s.readPart(p, dst, at)
+}
+
+func (s *Spool) readPart(p part, dst []byte, at int64) (int, error) {
 	file, err := os.Open(s.path(p))
 	if err != nil {
 		return 0, err
@@ -126,6 +137,16 @@ func (s *Spool) Empty(ctx context.Context) bool {
 	_, err := s.ReadAt(ctx, make([]byte, 1), 0)
 	return errors.Is(err, io.EOF)
 }
+
+// End returns the offset after the last byte that has been taken.
+func (s *Spool) End() int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.end
+}
+
+// Whole reports whether nothing has been trimmed or lost. Call it once the pipe is no longer read.
+func (s *Spool) Whole() bool { return s.Missing(0, s.end) == nil }
 
 // Ended reports whether nothing more will be taken from the pipe.
 func (s *Spool) Ended() bool {
@@ -158,13 +179,15 @@ func (s *Spool) save(record []byte) error {
 // It does nothing while they are few, or another call is at work.
 func (s *Spool) Trim(from, to int64, record func() []byte) {
 	saved := func(p part) bool { return from <= p.from && p.to <= to && p.to < s.end } // the last may yet grow
-	var gone []part
+	var head, gone []part
 	s.mu.Lock()
 	for _, p := range s.parts {
 		if p.from >= to {
 			break
 		} else if saved(p) {
 			gone = append(gone, p)
+		} else if p.from < from && p.data == nil {
+			head = append(head, p)
 		}
 	}
 	s.mu.Unlock()
@@ -172,6 +195,9 @@ func (s *Spool) Trim(from, to int64, record func() []byte) {
 		return
 	}
 	defer s.filing.Unlock()
+	if !s.synced { // no later part can be read without them
+		s.synced = !slices.ContainsFunc(head, func(p part) bool { return s.sync(p) != nil })
+	}
 	unsaved := s.save(record())
 	for _, p := range gone {
 		if p.data == nil {
@@ -207,20 +233,23 @@ func (s *Spool) halt() {
 	<-s.stopped
 }
 
-// Keep syncs the spool and unlocks it, for another process to adopt. It returns how many bytes it has, and whether those
-// are all that it took, or else why they are not on disk. A spool that never had any is removed.
-func (s *Spool) Keep() (bytes int64, whole bool, err error) {
+// Keep syncs the spool and unlocks it, for another process to adopt. It returns how many bytes it has,
+// or else why they are not on disk. A spool that never had any is removed.
+func (s *Spool) Keep() (bytes int64, err error) {
 	if s.halt(); s.end == 0 {
-		return 0, true, s.Remove()
+		return 0, s.Remove()
 	}
 	if err := s.create(); err != nil {
-		return 0, false, err
+		return 0, err
 	}
 	defer s.lock.Close()
 	for _, p := range s.parts {
 		err, bytes = cmp.Or(err, s.sync(p)), bytes+p.to-p.from
 	}
-	return bytes, bytes == s.end, cmp.Or(err, s.Save(s.record), disk.SyncDir(filepath.Dir(s.Dir)))
+	if err == nil && !s.doubtful {
+		err = cmp.Or(s.trust(syncedMark), disk.Sync(s.lock))
+	}
+	return bytes, cmp.Or(err, s.Save(s.record), disk.SyncDir(filepath.Dir(s.Dir)))
 }
 
 func (s *Spool) sync(p part) error {
@@ -242,7 +271,7 @@ func (s *Spool) Remove() error {
 		err = cmp.Or(err, os.Remove(s.path(p)))
 	}
 	if err == nil {
-		err = os.Remove(filepath.Join(s.Dir, recordName))
+		err = os.RemoveAll(filepath.Join(s.Dir, recordName))
 	}
 	if s.lock.Close(); err != nil {
 		return err

@@ -83,8 +83,8 @@ func TestASpoolTakesAWholePipeUnreadAndOutlastsItsHolder(t *testing.T) {
 			t.Fatalf("a spool in use was adopted: %v", err)
 		}
 		s.Trim(2<<20, 5<<20+1, func() []byte { return []byte("second") })
-		if n, whole, err := s.Keep(); err != nil || whole || n != int64(len(s.data)-3<<20) {
-			t.Fatalf("it kept %d bytes, whole %v: %v", n, whole, err)
+		if n, err := s.Keep(); err != nil || s.Whole() || n != int64(len(s.data)-3<<20) {
+			t.Fatalf("it kept %d bytes, whole %v: %v", n, s.Whole(), err)
 		}
 		must(t, filepath.Walk(root, func(path string, info os.FileInfo, err error) error {
 			if err == nil && info.Mode().Perm()&0o077 != 0 {
@@ -141,7 +141,7 @@ func TestAPipePassesThroughMemoryUntilTheDiskWorks(t *testing.T) {
 		s.wantBytes(0, 3<<20)
 		must(t, os.Remove(root))
 		s.wantBytes(0, len(s.data))
-		_, _, err := s.Keep()
+		_, err := s.Keep()
 		must(t, err)
 		s.Spool, err = Adopt(s.Dir)
 		must(t, err)
@@ -171,7 +171,7 @@ func TestAFullSpoolThatIsStoppedTakesWhatLiesInItsPipe(t *testing.T) {
 	_, err = w.Write(s.data)
 	must(t, err)
 	s.wantNote("is full")
-	if n, whole, err := s.Keep(); err != nil || !whole || n != int64(len(s.data)) {
-		t.Errorf("it kept %d bytes, whole %v: %v", n, whole, err)
+	if n, err := s.Keep(); err != nil || !s.Whole() || n != int64(len(s.data)) {
+		t.Errorf("it kept %d bytes, whole %v: %v", n, s.Whole(), err)
 	}
 }

@@ -23,6 +23,8 @@ const (
 	stepBytes = 1 << 20
 	// A part is about a sixteenth of the limit, within stepBytes and mostPartBytes.
 	partsInLimit, mostPartBytes = 16, 32 << 20
+	// The first parts are smaller, since those with the pipe's header are synced and kept.
+	firstPartBytes = 4 << 20
 	// mostInMemory bounds the spool while its disk fails.
 	mostInMemory = 512 << 20
 	// diskRetry is how often such a disk is tried, and noteInterval how often a lasting trouble is told.
@@ -212,7 +214,7 @@ func (t *taker) beginPart() (err error) {
 	}
 	t.update(func() {
 		t.measure()
-		t.parts, t.left = append(t.parts, p), min(max(t.limit/partsInLimit, stepBytes), mostPartBytes)
+		t.parts, t.left = append(t.parts, p), min(max(t.limit/partsInLimit, stepBytes), max(t.end, firstPartBytes), mostPartBytes)
 	})
 	return nil
 }
@@ -246,7 +248,7 @@ func (s *Spool) create() (err error) {
 		return err
 	}
 	if s.lock, err = lock(s.Dir); err == nil {
-		if err = os.WriteFile(filepath.Join(s.Dir, recordName), s.record, 0o600); err == nil {
+		if err = cmp.Or(s.trust(boot()), os.WriteFile(filepath.Join(s.Dir, recordName), s.record, 0o600)); err == nil {
 			return nil
 		}
 		s.lock.Close()
