@@ -60,6 +60,11 @@ type stranded struct{ error }
 
 func (s stranded) Unwrap() error { return s.error }
 
+// misformed is a fault of a pipe's format, after its header.
+type misformed struct{ error }
+
+func (m misformed) Unwrap() error { return m.error }
+
 func readSpoolRecord(dir string) (r spoolRecord, _ error) {
 	text, err := intake.Record(dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -131,7 +136,9 @@ func quote(word string) string { return "'" + strings.ReplaceAll(word, "'", `'\'
 func (s *spooled) remedy(failure error) string {
 	remedy := fmt.Sprintf("To send them, run\n  chirpdb ingest %s - --cluster %s --spool %s </dev/null", quote(s.Name), quote(s.Credentials), quote(filepath.Dir(s.Dir)))
 	salvage := fmt.Sprintf("\n  chirpdb ingest NAME %s --cluster %s", quote(s.Dir), quote(s.Credentials))
-	if _, is := errors.AsType[stranded](failure); is {
+	if _, is := errors.AsType[misformed](failure); is && !s.Whole() { // so no other option can be given
+		remedy = "Keep that directory: each .raw file is named for its offset in the pipe, and what follows the fault must be cut from them by hand."
+	} else if _, is := errors.AsType[stranded](failure); is {
 		remedy = "To store them all the same, under a new name, run" + salvage
 	} else if s.Refused != "" || s.Cluster == "" {
 		remedy += "\nor, for another name or other options," + salvage
@@ -179,6 +186,9 @@ func (s *spooled) pass(ctx context.Context, c *Client, label string, saved func(
 	source.Fingerprint, source.spooled, o.Saved = s.Source, p, saved
 	source.Read = func(dst []byte, from, to int64) (int64, []Gap, error) {
 		n, gaps, err := read(dst, from, to)
+		if errors.Is(err, errs.Invalid) {
+			err = misformed{err}
+		}
 		if n > 0 {
 			b := markedBatch{from: from}
 			b.mark, b.marked = r.Mark(s.Skip + from)
