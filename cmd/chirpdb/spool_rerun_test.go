@@ -148,7 +148,7 @@ func TestASpoolWithoutItsMiddle(t *testing.T) {
 		r.start(r.Dir).end(false, "has lost all that the cluster had not saved")
 	})
 	run("is_given_no_remedy_that_must_fail", func(r recorder) {
-		p := r.start(r.Dir, "--spool-size", "1MiB").write(r.scan) // which is read only as it is trimmed
+		p := r.start(r.Dir, "--spool-size", "1MiB").write(r.scan)                                // which is read only as it is trimmed
 		_, _ = p.pipe.Write(bytes.Replace(r.later(1)[:8192], []byte("NBIT"), []byte("NOPE"), 1)) // it may hang up at the fault
 		said := p.end(false, "by hand")
 		if r.wantSpools(1); strings.Contains(said, "chirpdb ingest") {
