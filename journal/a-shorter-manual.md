@@ -6,7 +6,7 @@
 |---|---|
 | Tighten the sentences | Not tried. They were already too tight to read once. |
 | Move the detail to reference pages | Not taken. The reader still has to decide which pages to skip, and the text still has to be kept true. |
-| Rewrite each page, with the common case first | Taken: about 31,000 words, and 5,000 for the changelog. |
+| Rewrite each page, with the common case first | Taken: 30,961 words, and 5,015 for the changelog, before this release's new features were added. |
 
 A fact stayed if a user could act on it, or be misled without it. No promise or tolerance changed. Three kinds of text went:
 
