@@ -180,6 +180,14 @@ func openMessy(t *testing.T, archive string, fromBackup bool) {
 			delete(m.Recovered, copyName("undropped", ref))
 		}
 	}
+	for _, live := range []map[string]messyVersion{m.Stored.Listed, m.Recovered} {
+		for key, v := range live {
+			if fromBackup { // a restore with loss calls off every expiry
+				v.Expires = time.Time{}
+				live[key] = v
+			}
+		}
+	}
 	expectVersions(t, "listed", got.Listed, m.Stored.Listed)
 	expectVersions(t, "in the trash", got.Trash, m.Stored.Trash)
 	expectVersions(t, "found", got.Found, m.Stored.Found)

@@ -179,6 +179,14 @@ ada dedisperse unfinished --so-far --dm 0.1 --output filterbank --average 256 --
 admin cluster drain 1 --segment 2`
 )
 
+// A build that can extract adds this before the last backup. The expiry is too far off for any run to meet.
+const extractsAfterRestore = `
+ada extract bursts --from 0.01 --duration 0.001 --dm 100 --into burst
+bob extract sealed --from 0.001 --duration 0.001 --into stretch
+ada set bursts --keep 36000d
+ada ingest taps 39:256
+bob filter low --taps taps --into tapped --if-stale`
+
 // storeMessyCluster has a build make a messy cluster, and record what it gives.
 func storeMessyCluster(t *testing.T) {
 	name, program, other := strings.Cut(*storeWith, "=")
@@ -217,6 +225,9 @@ func storeMessyCluster(t *testing.T) {
 	m.found()
 	m.sendBatch(m.beginIngest("unfinished"), 0)
 	m.playPart(afterRestore, stripesAfterRestore)
+	if exec.Command(program, "extract", "--help").Run() == nil {
+		m.play(extractsAfterRestore)
+	}
 	if record.HasPrivacy {
 		m.play("ada ingest long 30:2000000")
 		m.beginLoad()
