@@ -507,14 +507,14 @@ A model tester that had written none of them read the changes of fa9a51fa itself
 
 ### Verdicts
 
-A model tester read every change since 0e7cc11a to an existing test, checker or harness, **as far as 91b3fc7a**. It wrote none of them, but for the one case that is marked. Verdicts come from reading, unless a run is named.
+A model tester read every change since 0e7cc11a to an existing test, checker or harness, **as far as f424887f**. It wrote none of them, but for the one case that is marked. Verdicts come from reading, unless a run is named.
 
 | Change | Verdict |
 |---|---|
 | `TestALongOpenIngestKeepsFewRecordsAndResumes` | Stricter. The old limit also looked only after the last batch's fold, and depended on the order of arrival. Thirty-eight batches still race, and the checks of the resumption are the same. |
 | `expectOnlyForgotten` | **Weaker, and by more than its cause needs.** The old check was wrong for a node that is cut off, which must keep what it can't account for. But the allowance follows any fault, on any node, and the sampled runs nearly always have one. So a leak of a freed holding's files into lost+found would now show only in the cases with no fault, which `make sim` runs. It would cost room, and no data. That scenario passed 24 of 24 with no fault. To be as strict, allow only the files on a node whose search ended after the holding was freed. |
 | `TestWhatEachRequestCostsTheCatalog` | **Looser, for a feature** and not after a failure. A version's last use adds a key to each job and to each dropped version, and a commit after a read. That commit now counts as upkeep even if it comes before the reply, so the test would not see a read that waited for it. Nothing held repeated reads to one commit, so the tester added a case, which passed 24 of 24 and fails without the pause. |
-| The stored clusters' recipe | As strict. The stored ones are unchanged. A new record leaves out only the seals that its own recovery made, and the test already let any unsealed version be sealed. |
+| The stored clusters' recipe | As strict, and wider by extracts, an expiry and taps. Earlier releases' clusters are unchanged. After a restore with loss, every expiry must have been called off, as the manual says. A new record leaves out only the seals that its own recovery made, and the test already let any unsealed version be sealed. |
 | `test_noise_folds_flat_through_a_response_with_echoes` | Stricter. It was an expected failure, and must now pass. |
 | The tests of moved gaps and of chains | As strict. They measure delays as a driver does, and only where it would. Their assertions are the same. |
 | Who may call what, in `private_test.go` | Stricter: four more calls. For `extract` and `profile()` it checks only who is denied, and `cut_out_test.go` has an extract that is allowed. |

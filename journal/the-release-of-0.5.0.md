@@ -49,7 +49,7 @@ It has lost details of refusals whose errors give the remedy. The examples of sp
 - The upgrade no longer said what becomes of an unfinished job, or of a node that misses it.
 - Nothing said that `samples()` is the slow way to fetch samples.
 
-The stored clusters of 0.5.0 have no extract, no expiry of a recording and no result of taps, so they won't test later releases on those.
+The stored clusters of 0.5.0 had no extract, no expiry of a recording and no result of taps. Commit f424887f stored them again, with those.
 
 ## Every feature beside f4416be1
 
