@@ -520,3 +520,5 @@ A model tester read every change since 0e7cc11a to an existing test, checker or 
 | Who may call what, in `private_test.go` | Stricter: four more calls. For `extract` and `profile()` it checks only who is denied, and `cut_out_test.go` has an extract that is allowed. |
 | The killed ingest's proxy, the catalog's test servers, the spools' directories, `MaxKeep` | The same. Code was moved, or takes an option. |
 | The rest | New tests, cases and columns. |
+
+A narrower allowance in `expectOnlyForgotten`, for only the files on a node that a fault had held up, failed 1 run of 300: a stall of one node's disk, and a file that was listed on others. Nine of those runs had the take-up. So the wider one stays, and the check is looser than it was.
