@@ -152,5 +152,5 @@ func (in *Ingester) close(ctx context.Context, v *version.Version, live catalog.
 
 // cutShort is the error for samples that come after an ingest was closed without them.
 func cutShort(v *version.Record) error {
-	return errs.Exists.Errorf("%s was closed with %d samples of this source, and takes no more: ingest it under another name, or drop that version first", v.Ref(), v.Samples-v.Ingest.Base-v.Ingest.Missing)
+	return errs.Exists.Errorf("%s was closed with %d samples of this source, and takes no more: ingest it under another name, or drop that version if you can do without its samples", v.Ref(), v.Samples-v.Ingest.Base-v.Ingest.Missing)
 }

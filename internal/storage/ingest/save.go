@@ -266,7 +266,7 @@ func (b *saving) sameAs(saved []replica.Piece) error {
 		same = same && signal.SameGaps(p.Gaps, b.whole.Part(first, end).Gaps)
 	}
 	if !same || sum != b.whole.SumOf(b.data) {
-		return errs.Exists.Errorf("samples %d to %d of %s differ from the source's, so it is not the one that was stored: ingest it under another name, or drop that version first", b.whole.Box.From, b.whole.Box.To, b.Ref)
+		return errs.Exists.Errorf("samples %d to %d of %s differ from the source's, so it is not the one that was stored: ingest it under another name, or drop that version if you can do without its samples", b.whole.Box.From, b.whole.Box.To, b.Ref)
 	}
 	return nil
 }
