@@ -522,3 +522,5 @@ A model tester read every change since 0e7cc11a to an existing test, checker or 
 | The rest | New tests, cases and columns. |
 
 A narrower allowance in `expectOnlyForgotten`, for only the files on a node that a fault had held up, failed 1 run of 300: a stall of one node's disk, and a file that was listed on others. Nine of those runs had the take-up. So the wider one stays, and the check is looser than it was.
+
+`TestWorkersJoinOnceBeforeAJobIsEnteredAndForgetOneThatIsNot` failed once in CI, and in 8 of 388 reruns. Its repeated request could reach the admitter before the news of the first job's end, and then rightly waited, with no early joins. The test now lets a virtual second pass first. Its assertions are the same. No independent tester read this change.

@@ -29,6 +29,7 @@ func TestWorkersJoinOnceBeforeAJobIsEnteredAndForgetOneThatIsNot(t *testing.T) {
 			t.Errorf("%d joins; %v", joins.Load(), job.Error)
 		}
 
+		time.Sleep(time.Second)                                        // until the admitter has heard of its end, or the next would wait and join nobody
 		again, err := c.nodes[via].Submit(t.Context(), alice, request) // whose key is found to be in use only by its commit
 		c.must(err)
 		if time.Sleep(time.Minute); again.ID != job.ID || joins.Load() != 6 {
