@@ -26,8 +26,11 @@ const (
 	// faithfulDefinition is the first in which little weight can't become much power, voltages keep the power of
 	// 2-bit samples, and a reference outside the band moves a result's start.
 	faithfulDefinition = 5
+	// filledDefinition is the first that takes a recorder's fill for a gap. Releases 0.4.0 and 0.5.0 gave their
+	// different rules the one number before it, so it is also the first since then to mean only one thing.
+	filledDefinition = 6
 	// Definition is the one that a request gets unless it names another.
-	Definition = faithfulDefinition
+	Definition = filledDefinition
 )
 
 func (a Args) settleDefinition() (int, error) {
