@@ -15,7 +15,7 @@ KERNELS := ./internal/dsp/fft/... ./internal/dsp/bank/...
 UNOPTIMISED := -gcflags='all=-N -l -dwarf=false'
 QUICK := $(UNOPTIMISED) -gcflags='./...=-dwarf=false'
 
-.PHONY: build install demo test sim sim-daily sim-program guards lint lint-python model model-long race portable stored dist dist-python
+.PHONY: build install demo test repeat sim sim-daily sim-program guards lint lint-python model model-long race portable stored dist dist-python
 
 build:
 	$(GO) build -o bin/chirpdb ./cmd/chirpdb
@@ -34,6 +34,13 @@ test: build
 
 race:
 	$(QUEUE) race
+
+# Runs each test that is new or changed SINCE a commit many TIMES, or with no SINCE each that ONLY matches.
+# 150 runs show a failure of one in fifty 19 times in 20. ALSO=race adds the race build.
+TIMES ?= 150
+repeat: build
+	$(if $(SINCE)$(ONLY),,$(error give SINCE=COMMIT or ONLY=REGEXP))
+	$(QUEUE) -since '$(SINCE)' -times $(TIMES) tests $(ALSO)
 
 # Every fault at one step of each name in every scenario, and then drawn faults, in SHARDS processes.
 # MOST takes more steps of each name, and SEED other clients, delays and steps.

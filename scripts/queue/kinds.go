@@ -7,6 +7,7 @@ import (
 
 // A build is a way to compile tests.
 type build struct {
+	// name is also the Makefile's target that runs them.
 	name     string
 	flags    []string
 	env      []string

@@ -80,7 +80,7 @@ func TestNoFailureIsMissed(t *testing.T) {
 		"a race at the end":  {passes + "--- PASS: TestB (1.00s)\nWARNING: DATA RACE\n", ended, true},
 	} {
 		tally := newTally(io.Discard)
-		tally.judge("test p", []string{"TestA", "TestB"}, c.output, c.err)
+		tally.judge(round{build: plain, folder: "p"}, []string{"TestA", "TestB"}, c.output, c.err)
 		if err := tally.sumUp(0); (err != nil) != c.fails {
 			t.Errorf("when %s, the error is %v", what, err)
 		}

@@ -28,14 +28,20 @@ const (
 	soon = 1e6
 	// pythonShares is how many processes share Python's tests, each with a cluster of its own.
 	pythonShares = 4
+	// seedVariable chooses the delays of a network in memory.
+	seedVariable = "CHIRPDB_TEST_SEED"
 )
 
 // suite turns checks into tasks.
 type suite struct {
 	ctx    context.Context
 	wanted *regexp.Regexp
-	queue  *queue
-	tally  *tally
+	// changed, unless it is nil, has the only tests to run.
+	changed changes
+	// seeds has one for each time that a test is run.
+	seeds []string
+	queue *queue
+	tally *tally
 }
 
 // process is a command to run.
@@ -44,6 +50,8 @@ type process struct {
 	words []string
 	dir   string
 	env   []string
+	// again is the command that runs it by hand, if its words do not.
+	again string
 	task
 }
 
@@ -69,7 +77,7 @@ func (s *suite) add(p process, then func(output string, err error)) {
 func (s *suite) step(p process, then func(output string)) {
 	s.add(p, func(output string, err error) {
 		if err != nil {
-			s.tally.fail(p.name, output+err.Error())
+			s.tally.fail(failure{name: p.name, again: cmp.Or(p.again, strings.Join(p.words, " "))}, output+err.Error())
 		} else {
 			then(output)
 		}
@@ -85,14 +93,16 @@ func (s *suite) addChore(c chore) {
 // addTests compiles a build's packages, all in one command so that nothing is compiled twice, and then links and lists each one's tests.
 func (s *suite) addTests(b build) {
 	const folders = `{{if and (not .ForTest) (or .TestGoFiles .XTestGoFiles)}}has tests: {{.Dir}}{{end}}`
-	compile := process{name: b.name + " compile", words: b.command(slices.Concat([]string{"list", "-export", "-test", "-f", folders}, b.packages)...), env: b.env}
+	compile := process{name: b.name + " compile", again: "make " + b.name, words: b.command(slices.Concat([]string{"list", "-export", "-test", "-f", folders}, b.packages)...), env: b.env}
 	compile.task = task{seconds: 2 * soon, cores: max(1, s.queue.cores/4)} // and any that are idle
 	s.step(compile, func(output string) {
 		root, _ := os.Getwd()
 		for line := range strings.Lines(output) {
 			if dir, ok := strings.CutPrefix(strings.TrimSpace(line), "has tests: "); ok {
 				folder, _ := filepath.Rel(root, dir) // both are absolute
-				s.link(b, folder, filepath.Join(root, "bin", b.name+"s", strings.ReplaceAll(folder, "/", "-")+".test"))
+				if s.changed == nil || s.changed[folder] != nil {
+					s.link(b, folder, filepath.Join(root, "bin", b.name+"s", strings.ReplaceAll(folder, "/", "-")+".test"))
+				}
 			}
 		}
 	})
@@ -108,18 +118,41 @@ func (s *suite) link(b build, folder, program string) {
 	first := task{seconds: soon + longest, cores: 1}
 	s.step(process{name: b.name + " link", words: b.command("test", "-vet=off", "-c", "-o", program, "./"+folder), env: b.env, task: first}, func(string) {
 		s.step(process{name: b.name + " link", words: []string{program, "-test.list", "^(Test|Fuzz|Example)"}, dir: folder, task: first}, func(output string) {
-			s.deal(b, folder, program, slices.DeleteFunc(strings.Fields(output), func(test string) bool { return !s.wanted.MatchString(folder + " " + test) }))
+			tests := slices.DeleteFunc(strings.Fields(output), func(test string) bool {
+				return !s.wanted.MatchString(folder+" "+test) || s.changed != nil && !slices.Contains(s.changed[folder], test)
+			})
+			for _, seed := range s.seeds {
+				s.deal(round{b, folder, seed}, program, tests)
+			}
 		})
 	})
 }
 
+// A round is one run of a package's tests.
+type round struct {
+	build
+	folder, seed string
+}
+
+func (r round) String() string { return r.name + " " + r.folder }
+
+// failureOf describes the failure of some tests, or of their process.
+func (r round) failureOf(name string, tests ...string) failure {
+	again := fmt.Sprintf(`make %s ONLY='^%s (%s)\b'`, r.name, regexp.QuoteMeta(r.folder), strings.Join(tests, "|"))
+	if r.seed == "" {
+		return failure{name: name, seed: "the default", again: again}
+	}
+	return failure{name: name, seed: r.seed, again: seedVariable + "=" + r.seed + " " + again}
+}
+
 // deal queues a package's tests.
-func (s *suite) deal(b build, folder, program string, tests []string) {
+func (s *suite) deal(r round, program string, tests []string) {
+	b, folder := r.build, r.folder
 	byReservation := map[int][]string{}
 	for _, test := range tests {
 		n := shards[folder+" "+test]
 		for i := range n {
-			s.addHand(b, folder, program, hand{[]string{test}, b.expected(folder, test)}, 0, "-shard", fmt.Sprintf("%d/%d", i, n))
+			s.addHand(r, program, hand{[]string{test}, b.expected(folder, test)}, 0, "-shard", fmt.Sprintf("%d/%d", i, n))
 		}
 		if cores := reservation(folder, test); n == 0 {
 			byReservation[cores] = append(byReservation[cores], test)
@@ -131,7 +164,7 @@ func (s *suite) deal(b build, folder, program string, tests []string) {
 			most *= timedAtOnce / 2
 		}
 		for _, h := range hands(byReservation[cores], most, func(test string) float64 { return b.expected(folder, test) }) {
-			s.addHand(b, folder, program, h, cores)
+			s.addHand(r, program, h, cores)
 		}
 	}
 }
@@ -161,38 +194,75 @@ func hands(tests []string, most float64, seconds func(string) float64) []hand {
 	return dealt
 }
 
-func (s *suite) addHand(b build, folder, program string, h hand, reserved int, flags ...string) {
-	p := process{name: b.name + " " + folder, dir: folder, env: []string{"GORACE=atexit_sleep_ms=0"}, task: task{seconds: h.seconds, cores: max(1, reserved), timed: reserved > 0}}
+func (s *suite) addHand(r round, program string, h hand, reserved int, flags ...string) {
+	p := process{name: r.String(), dir: r.folder, env: []string{"GORACE=atexit_sleep_ms=0", seedVariable + "=" + r.seed}}
+	p.task = task{seconds: h.seconds, cores: max(1, reserved), timed: reserved > 0}
 	p.words = append([]string{program, "-test.v", "-test.paniconexit0", "-test.timeout", hung, "-test.run", "^(" + strings.Join(h.tests, "|") + ")$"}, flags...)
 	if p.timed {
 		p.words = append(p.words, "-test.parallel", fmt.Sprint(min(timedAtOnce, s.queue.cores)))
 	} else {
 		p.env = append(p.env, "GOMAXPROCS=2") // so that goroutines still run at once
 	}
-	s.add(p, func(output string, err error) { s.tally.judge(p.name, h.tests, output, err) })
+	s.add(p, func(output string, err error) { s.tally.judge(r, h.tests, output, err) })
 }
 
 // addPython queues Python's tests, if $CHIRPDB_PYTHON names an interpreter that can run them.
 func (s *suite) addPython() {
 	python := os.Getenv("CHIRPDB_PYTHON")
 	files := slices.DeleteFunc(pythonTests("python/tests"), func(file string) bool { return python == "" || !s.wanted.MatchString("python "+file) })
-	for i := range min(pythonShares, len(files)) {
-		p := process{name: fmt.Sprint("pytest ", i), words: []string{python, "-m", "pytest", "-q", "-p", "no:cacheprovider"}}
-		for ; i < len(files); i += pythonShares {
-			p.words = append(p.words, files[i])
+	shares := make([][]string, pythonShares)
+	for i, file := range files {
+		share := &shares[i%pythonShares]
+		if s.changed == nil {
+			*share = append(*share, file)
 		}
-		p.task = task{seconds: cmp.Or(known[p.name], 100), cores: 4, timed: true}
-		s.step(p, func(output string) {
-			s.tally.pass(p.name)
-			s.tally.say(output[strings.LastIndex(strings.TrimSpace(output), "\n")+1:])
-		})
+		for _, test := range s.changed[file] {
+			*share = append(*share, file+"::"+test)
+		}
 	}
+	for i, share := range shares {
+		if len(share) > 0 {
+			for range s.seeds {
+				s.addPytest(fmt.Sprint("pytest ", i), python, share)
+			}
+		}
+	}
+}
+
+// pytestFailure matches a line of pytest's summary.
+var pytestFailure = regexp.MustCompile(`(?m)^(?:FAILED|ERROR) (\S+::\w+)`)
+
+func (s *suite) addPytest(name, python string, tests []string) {
+	const command = "-m pytest -q -p no:cacheprovider"
+	p := process{name: name, words: slices.Concat([]string{python}, strings.Fields(command), tests)}
+	p.task = task{seconds: cmp.Or(known[name], 100), cores: 4, timed: true}
+	s.add(p, func(output string, err error) {
+		if err == nil {
+			s.tally.pass(name)
+			s.tally.say(output[strings.LastIndex(strings.TrimSpace(output), "\n")+1:])
+			return
+		}
+		var failed []string
+		for _, found := range pytestFailure.FindAllStringSubmatch(output, -1) {
+			failed = append(failed, found[1])
+		}
+		if failed == nil {
+			failed = tests
+		}
+		which := strings.Join(slices.Compact(failed), " ")
+		s.tally.fail(failure{name: name + " " + which, again: "$CHIRPDB_PYTHON " + command + " " + which}, output+err.Error())
+	})
+}
+
+func isPythonTest(path string) bool {
+	name := filepath.Base(path)
+	return strings.HasSuffix(name, "_test.py") || strings.HasPrefix(name, "test_") && strings.HasSuffix(name, ".py")
 }
 
 // pythonTests returns the files that pytest would collect from a folder.
 func pythonTests(folder string) (files []string) {
 	_ = filepath.WalkDir(folder, func(path string, _ fs.DirEntry, _ error) error { // which never fails
-		if name := filepath.Base(path); strings.HasSuffix(name, "_test.py") || strings.HasPrefix(name, "test_") && strings.HasSuffix(name, ".py") {
+		if isPythonTest(path) {
 			files = append(files, path)
 		}
 		return nil

@@ -19,10 +19,14 @@ type tally struct {
 	mu              sync.Mutex
 	out             io.Writer
 	passed, skipped int
-	failed, known   []string           // known are the tests that failed as expected, by a known bug
+	failed          []failure
+	known           []string           // the tests that failed as expected, by a known bug
 	seconds         map[string]float64 // of each test that passed, and of each chore
 	costs           map[string]*cost   // by the processes' name
 }
+
+// failure is what the end of the log says about a check that failed. Only Go's tests have a seed.
+type failure struct{ name, seed, again string }
 
 // cost is what some processes took. It leaves out the processor time of nodes that outlive the command that started them.
 type cost struct{ wall, processor, longest time.Duration }
@@ -54,11 +58,11 @@ func (t *tally) pass(name string) {
 	t.passed, t.seconds[name] = t.passed+1, t.costs[name].wall.Seconds()
 }
 
-func (t *tally) fail(name, output string) {
+func (t *tally) fail(f failure, output string) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.failed = append(t.failed, name)
-	fmt.Fprintf(t.out, "\n======== FAILED: %s\n%s\n", name, output)
+	t.failed = append(t.failed, f)
+	fmt.Fprintf(t.out, "\n======== FAILED: %s\n%s\n", f.name, output)
 }
 
 var (
@@ -68,7 +72,8 @@ var (
 )
 
 // judge counts the tests of one process, from what it printed. A test without a verdict has failed, and so has a process that ended badly.
-func (t *tally) judge(name string, tests []string, output string, err error) {
+func (t *tally) judge(r round, tests []string, output string, err error) {
+	name := r.String()
 	said, verdicts, seconds := map[string]*strings.Builder{"": {}}, map[string]string{}, map[string]float64{}
 	test := ""
 	for line := range strings.Lines(output) {
@@ -86,13 +91,13 @@ func (t *tally) judge(name string, tests []string, output string, err error) {
 		switch verdicts[test] {
 		case "FAIL":
 			explained = true
-			t.fail(name+" "+test, said[test].String())
+			t.fail(r.failureOf(name+" "+test, test), said[test].String())
 		case "PASS", "SKIP":
 			t.count(name+" "+test, verdicts[test], seconds[test], said[test].String())
 		}
 	}
 	if unjudged := slices.DeleteFunc(slices.Clone(tests), func(test string) bool { return verdicts[test] != "" }); len(unjudged) > 0 || err != nil && !explained {
-		t.fail(name, fmt.Sprintf("%s\nIt ended with %v, and gave no verdict on %v.", output, err, unjudged))
+		t.fail(r.failureOf(name, tests...), fmt.Sprintf("%s\nIt ended with %v, and gave no verdict on %v.", output, err, unjudged))
 	}
 }
 
@@ -118,13 +123,17 @@ func (t *tally) sumUp(wall time.Duration) error {
 		c := t.costs[name]
 		fmt.Fprintf(t.out, "%9.0f %9.0f %9.0f  %s\n", c.processor.Seconds(), c.wall.Seconds(), c.longest.Seconds(), name)
 	}
-	for _, test := range slices.Sorted(slices.Values(t.known)) {
+	for _, test := range slices.Compact(slices.Sorted(slices.Values(t.known))) {
 		fmt.Fprintln(t.out, "failed as expected:", test)
 	}
-	for _, name := range t.failed {
-		fmt.Fprintln(t.out, "FAILED:", name)
-	}
 	fmt.Fprintf(t.out, "%d passed, %d failed, %d skipped\n", t.passed, len(t.failed), t.skipped)
+	for _, f := range t.failed {
+		fmt.Fprintln(t.out, "FAILED:", f.name)
+		if f.seed != "" {
+			fmt.Fprintln(t.out, "    seed:", f.seed)
+		}
+		fmt.Fprintln(t.out, "    again:", f.again)
+	}
 	if len(t.failed) > 0 || t.passed == 0 {
 		return fmt.Errorf("%d checks failed, and %d passed", len(t.failed), t.passed)
 	}
