@@ -12,7 +12,6 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/faults/history"
@@ -88,7 +87,7 @@ func overhearTraffic(k *cluster) (measure func(phase func()) traffic) {
 func TestANodesTrafficDoesNotGrowWithTheCluster(t *testing.T) {
 	slog.SetDefault(slog.New(slog.DiscardHandler))
 	for _, nodes := range []int{48, *growTo} {
-		synctest.Test(t, func(t *testing.T) {
+		memnet.Bubble(t, func(t *testing.T) {
 			time.Sleep(time.Until(memnet.Epoch))
 			k, err := newCluster(Case{Scenario: "idle", Seed: 1, large: nodes}, filepath.Join(t.TempDir(), "cluster"), history.NewLog(io.Discard))
 			if err != nil {

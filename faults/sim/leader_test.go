@@ -5,7 +5,6 @@ import (
 	"log/slog"
 	"path/filepath"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/client"
@@ -15,7 +14,7 @@ import (
 
 func TestTheCatalogsStatusNamesAnotherLeaderOnceOneHasDied(t *testing.T) {
 	slog.SetDefault(slog.New(slog.DiscardHandler))
-	synctest.Test(t, func(t *testing.T) {
+	memnet.Bubble(t, func(t *testing.T) {
 		time.Sleep(time.Until(memnet.Epoch))
 		dir := filepath.Join(t.TempDir(), "cluster")
 		k, err := newCluster(Case{Scenario: "idle", Seed: 1}, dir, history.NewLog(io.Discard))

@@ -19,11 +19,11 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/faults/defect"
 	"github.com/kestrel-ridge/chirpdb/faults/history"
+	"github.com/kestrel-ridge/chirpdb/internal/base/memnet"
 )
 
 var (
@@ -64,7 +64,7 @@ func try(t *testing.T, c Case, out io.Writer) (o Outcome, wrong []string) {
 		debug.SetTraceback("all")
 		panic(fmt.Sprintf("the clock has stopped in case %s", c))
 	}).Stop()
-	synctest.Test(t, func(t *testing.T) {
+	memnet.Bubble(t, func(t *testing.T) {
 		var err error
 		if o, err = Run(c, filepath.Join(t.TempDir(), "cluster"), out); err != nil {
 			wrong = append(wrong, err.Error())
