@@ -47,7 +47,7 @@ func (rw *Rewriter) Rebalance(ctx context.Context, caller api.Caller, ref signal
 
 func (rw *Rewriter) move(ctx context.Context, class segment.Class, ref signal.Ref, to api.Distribution, allowed func(*version.Version) error) (int64, error) {
 	var moved atomic.Int64
-	err := version.UntilSettled(ctx, func() error {
+	err := rw.versions.UntilMoved(ctx, ref.Name, func() error {
 		old, err := rw.versions.Load(ctx, ref)
 		if err != nil {
 			return err
