@@ -256,7 +256,8 @@ func (c *Client) send(ctx context.Context, node int, r request, out any, samples
 		}
 		return json.Unmarshal(text, out)
 	}}
-	if r.method == http.MethodGet || slices.Contains(hedgedPosts, r.path) {
+	path, _, _ := strings.Cut(r.path, "?")
+	if r.method == http.MethodGet || slices.Contains(hedgedPosts, path) {
 		return c.hedged(ctx, node, 0, x)
 	}
 	return c.at(ctx, node, x)

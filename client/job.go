@@ -53,6 +53,9 @@ func (c *Client) Submit(ctx context.Context, r JobRequest) (Job, error) {
 	if err != nil {
 		return Job{}, err
 	}
+	if r.IfStale { // which uses no key
+		return call[Job](ctx, c, brief, post("/v1/jobs", r).once())
+	}
 	if r.Key == "" {
 		r.Key = rand.Text()
 	}

@@ -40,10 +40,16 @@ func (c *Client) Inspect(ctx context.Context, name string) (SignalInfo, error) {
 
 // Remake submits the job that made a result again. The new version has the same name.
 func (c *Client) Remake(ctx context.Context, name string) (Job, error) {
+	return c.RemakeWithKey(ctx, name, "")
+}
+
+// RemakeWithKey is Remake for a job with a Key. A repeat with the same key returns the same job.
+func (c *Client) RemakeWithKey(ctx context.Context, name, key string) (Job, error) {
 	r, err := call[JobRequest](ctx, c, brief, get(named("/v1/signal/request", name)))
 	if err != nil {
 		return Job{}, err
 	}
+	r.Key = key
 	return c.Submit(ctx, r)
 }
 
@@ -167,6 +173,7 @@ func (c *Client) CloseIngestWithGaps(ctx context.Context, name string) (Closed, 
 }
 
 // CloseIngestAndDiscard ends an open ingest at its first missing batch. Those that were saved beyond it are deleted for good.
+// It fails with ErrConflict if the ingest goes on meanwhile.
 func (c *Client) CloseIngestAndDiscard(ctx context.Context, name string) (Closed, error) {
 	return c.closeIngest(ctx, name, true)
 }
@@ -176,13 +183,19 @@ func (c *Client) closeIngest(ctx context.Context, name string, discard bool) (Cl
 	if err != nil || !info.Open {
 		return Closed{SignalInfo: info}, err
 	}
-	return call[Closed](ctx, c, lasting, post("/v1/ingest/close", api.CloseIngest{Ref: info.Ref(), Saved: !discard, Prefix: discard, Discard: discard}))
+	r := post("/v1/ingest/close", api.CloseIngest{Ref: info.Ref(), Saved: !discard, Prefix: discard, Discard: discard})
+	if discard {
+		return callAsOfNow[Closed](ctx, c, r)
+	}
+	var closed Closed
+	err = c.retry(ctx, lasting, anyNode, func(node int) error { return c.sendInTurn(ctx, node, r, &closed) })
+	return closed, err
 }
 
 // AcceptLoss makes a new version of a recording, in which whatever is lost
 // in both copies is a gap. If nothing is, it returns the latest version.
 func (c *Client) AcceptLoss(ctx context.Context, name string) (SignalInfo, error) {
-	return call[SignalInfo](ctx, c, brief, post(named("/v1/accept-loss", name), nil))
+	return callAsOfNow[SignalInfo](ctx, c, post(named("/v1/accept-loss", name), nil))
 }
 
 // Check reads every row of a version from disk.

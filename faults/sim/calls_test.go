@@ -11,7 +11,6 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -129,7 +128,7 @@ func (m *meter) measure(request func(), after time.Duration) bill {
 // only for a guarantee that can't be had otherwise. Each that follows a pause includes a read of the credential.
 func TestWhatEachRequestCostsTheCatalog(t *testing.T) {
 	slog.SetDefault(slog.New(slog.DiscardHandler))
-	synctest.Test(t, func(t *testing.T) {
+	memnet.Bubble(t, func(t *testing.T) {
 		must := func(_ any, err error) {
 			t.Helper()
 			if err != nil {
@@ -202,7 +201,7 @@ func TestWhatEachRequestCostsTheCatalog(t *testing.T) {
 		})
 		expect("a node's first batch", cost{3, 1, 3}, unmeasured, batch(0))
 		expect("its next", cost{1, 1, 3}, unmeasured, batch(1))
-		expect("the close", cost{7, 1, 11}, cost{10, 2, 7}, func() { must(c.CloseIngest(ctx, "one")) })
+		expect("the close", cost{9, 1, 11}, cost{10, 2, 7}, func() { must(c.CloseIngest(ctx, "one")) })
 		expect("a read", cost{2, 0, 0}, cost{0, 1, 2}, func() { read(input.Signal) })
 		expect("a description by name", cost{2, 0, 0}, cost{}, func() { must(c.Info(ctx, input.Name)) })
 		expect("a listing", cost{2, 0, 0}, cost{}, func() {

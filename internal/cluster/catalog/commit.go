@@ -139,7 +139,7 @@ func (c *Catalog) Commit(ctx context.Context, conds []Cond, ops ...Op) (rev int6
 		}
 		ops[i].lease = lease.id
 	}
-	rev, err = c.commitInTurn(ctx, conds, ops)
+	rev, err = c.commitOnce(ctx, conds, ops)
 	if lease != nil && errors.Is(err, errSessionLost) {
 		lease.end()
 	}

@@ -5,10 +5,14 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 )
 
 // A client whose reply is lost sends its request again, and must be told what the first try did. So
@@ -33,11 +37,13 @@ type requestKey struct{}
 type request struct {
 	id  string
 	now func() time.Time
+	// kept is set once this try has committed its reply.
+	kept *atomic.Bool
 }
 
 // ForRequest returns the context of a request that all its tries name by one ID. now gives the cluster's time.
 func ForRequest(ctx context.Context, id string, now func() time.Time) context.Context {
-	return context.WithValue(ctx, requestKey{}, request{id, now})
+	return context.WithValue(ctx, requestKey{}, request{id, now, new(atomic.Bool)})
 }
 
 func dueAt(t time.Time) string { return fmt.Sprintf("%s%016d/", outcomeDuePrefix, t.UnixMilli()) }
@@ -78,6 +84,41 @@ func (c *Catalog) LongOutcome(ctx context.Context, reply any) ([]Op, error) {
 		}
 	}
 	return r.keep(keptReply{Parts: parts}), nil
+}
+
+// errRepeated ends a try, whose client is then given the other's reply.
+var errRepeated = errs.Unavailable.Errorf("another try of this request has been answered: make it again")
+
+// commitOnce is commitInTurn, but fails if it has the outcome of ctx's request, and another try has committed one.
+//
+// Invariant: of all the tries of a request, however long each is held up, at most one makes its last change.
+func (c *Catalog) commitOnce(ctx context.Context, conds []Cond, ops []Op) (int64, error) {
+	r, ok := ctx.Value(requestKey{}).(request)
+	first := Cond{Key: outcomePrefix + r.id}
+	if !ok || !slices.ContainsFunc(ops, func(op Op) bool { return op.key == first.Key }) {
+		return c.commitInTurn(ctx, conds, ops)
+	}
+	rev, err := c.commitInTurn(ctx, append(slices.Clip(conds), first), ops)
+	if err == nil {
+		r.kept.Store(true)
+	} else if errors.Is(err, errs.Conflict) {
+		if other, unread := c.Get(ctx, first.Key); unread != nil || other.Rev != 0 {
+			return 0, cmp.Or(unread, errRepeated)
+		}
+	}
+	return rev, err
+}
+
+// KeepOutcome commits the reply of a try that has succeeded, unless its change had that. Even one that changed nothing must stop the other tries.
+func (c *Catalog) KeepOutcome(ctx context.Context, reply any) error {
+	if r, ok := ctx.Value(requestKey{}).(request); !ok || r.kept.Load() {
+		return nil
+	}
+	ops, err := c.LongOutcome(ctx, reply)
+	if err == nil {
+		_, err = c.Commit(ctx, nil, ops...)
+	}
+	return err
 }
 
 // KeptOutcome returns the reply that some try of ctx's request has committed, or nil.

@@ -42,7 +42,7 @@ func (s *Service) Explain(ctx context.Context, caller api.Caller, request api.Jo
 
 // Submit queues a job. If the caller has used its key before, it returns that job. With IfStale it may return one that is Current or UnderWay.
 func (s *Service) Submit(ctx context.Context, caller api.Caller, request api.JobRequest) (job api.Job, err error) {
-	if request.IfStale { // it is safe to repeat as it is, and a key would forbid a second try
+	if request.IfStale { // a key would forbid a second try, so its repeats are known by catalog.Outcome
 		request.Key = ""
 	}
 	if request.Key, err = s.presentKey(ctx, caller, request); err != nil {
@@ -294,6 +294,11 @@ func (s *Service) enqueue(ctx context.Context, d *draft) error {
 		//guard:submit-if-stale-alone d.turn
 		conds, ops = append(conds, d.turn), append(ops, catalog.Put(d.turn.Key, nil))
 	}
+	outcome, err := s.Catalog.LongOutcome(ctx, d.Job)
+	if err != nil {
+		return err
+	}
+	ops = append(ops, outcome...)
 	s.joinEarly(d.record, d.earlyNodes)
 	rev, err := s.Catalog.Commit(ctx, conds, ops...)
 	if err == nil && d.State == api.Running && d.Driver == s.Peers.Self() {

@@ -38,7 +38,7 @@ func (s *services) publicRoutes() {
 	s.forUsers("POST /v1/accept-loss", s.acceptLoss, "name")
 	s.forUsers("POST /v1/join", s.once(withBody(s.store.Join)), body)
 	s.forUsers("POST /v1/amend", s.once(withBody(s.store.Amend)), body)
-	s.forUsers("POST /v1/extract", withBody(s.store.Extract), body)
+	s.forUsers("POST /v1/extract", s.once(withBody(s.store.Extract)), body)
 	s.forUsers("POST /v1/check", fairly(priority.Check, s.checkSignal), "name")
 	s.forUsers("POST /v1/redistribute", withBody(s.store.Redistribute), body)
 	s.forUsers("POST /v1/seal", withBody(s.store.Seal), body)
@@ -52,7 +52,7 @@ func (s *services) publicRoutes() {
 	s.forUsers("POST /v1/load/finish", s.finishLoad, "load")
 	s.forUsers("DELETE /v1/load", s.abandonLoad, "load")
 
-	s.forUsers("POST /v1/jobs", withBody(s.jobs.Submit), body)
+	s.forUsers("POST /v1/jobs", s.submitJob, body)
 	s.forUsers("POST /v1/explain", withBody(s.jobs.Explain), body)
 	s.forUsers("POST /v1/tempo2", withBody(s.jobs.Tempo2Request), body)
 	s.forUsers("GET /v1/jobs", s.listJobs, "user", "label", "active", "limit")

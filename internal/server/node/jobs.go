@@ -27,3 +27,8 @@ func (s *services) jobTimeline(c *call) (any, error) {
 	spans, err := s.jobs.Timeline(c.ctx, c.r.PathValue("id"))
 	return append([]api.Span{}, spans...), err
 }
+
+// submitJob gives a repeat its reply as a job, so that it too shows only what its caller may now see.
+func (s *services) submitJob(c *call) (any, error) {
+	return onceAs[api.Job](s, c, withBody(s.jobs.Submit))
+}

@@ -2,6 +2,7 @@ package node
 
 import (
 	"crypto/sha256"
+	"encoding/json"
 	"fmt"
 	"maps"
 
@@ -9,7 +10,7 @@ import (
 )
 
 // once has a handler give every try of a request the reply of the try that made the change. The tries
-// share the parameter "request", and the handler commits catalog.Outcome with its change.
+// share the parameter "request", and the handler commits catalog.Outcome with any change.
 func (s *services) once(h handler) handler {
 	return func(c *call) (any, error) {
 		if c.query.Get("request") == "" {
@@ -25,6 +26,9 @@ func (s *services) once(h handler) handler {
 		}
 		reply, failure := h(c)
 		if failure == nil {
+			failure = s.store.Catalog.KeepOutcome(c.ctx, reply)
+		}
+		if failure == nil {
 			return reply, nil
 		}
 		// Another try may have been the cause.
@@ -34,4 +38,16 @@ func (s *services) once(h handler) handler {
 		}
 		return nil, failure
 	}
+}
+
+// onceAs is once for a caller that needs the reply as its own type.
+func onceAs[Reply any](s *services, c *call, h handler) (reply Reply, _ error) {
+	got, err := s.once(h)(c)
+	if err != nil {
+		return reply, err
+	} else if !c.repeated {
+		return got.(Reply), nil
+	}
+	err = json.Unmarshal(got.(json.RawMessage), &reply)
+	return reply, err
 }

@@ -118,7 +118,14 @@ func (s *services) undropSignal(c *call) (any, error) {
 }
 
 func (s *services) acceptLoss(c *call) (any, error) {
-	return s.store.AcceptLoss(c.ctx, c.caller, c.query.Get("name"))
+	made, err := onceAs[signal.Ref](s, c, func(c *call) (any, error) {
+		info, err := s.store.AcceptLoss(c.ctx, c.caller, c.query.Get("name"))
+		return info.Ref(), err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return s.store.Info(c.ctx, made.String())
 }
 
 // holdSignal keeps a version readable until the caller hangs up. The reply's one byte never comes.

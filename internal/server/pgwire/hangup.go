@@ -2,14 +2,17 @@ package pgwire
 
 import (
 	"context"
+	"crypto/tls"
 	"io"
 	"net"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgproto3"
 	"golang.org/x/sys/unix"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
+	"github.com/kestrel-ridge/chirpdb/internal/server/sql"
 )
 
 const (
@@ -29,15 +32,37 @@ func linger(node context.Context, socket *net.TCPConn) {
 	defer closed()
 	// An idle client may never close, so a node that stops waits only for delivery.
 	defer context.AfterFunc(node, func() {
-		waiting, cancel := context.WithTimeout(open, stoppingLimit)
-		defer cancel()
-		for undelivered(socket) > 0 && waiting.Err() == nil {
-			sleep.For(waiting, 10*time.Millisecond)
-		}
+		delivers(open, socket, stoppingLimit)
 		_ = socket.Close()
 	})()
 	_ = socket.SetReadDeadline(monotonic.Now().Add(lingerLimit)) // fails only on a closed connection
 	_, _ = io.Copy(io.Discard, struct{ io.Reader }{socket})
+}
+
+// Confirm implements sql.Client. The protocol has no ping, so it repeats a setting, and waits until the client's machine has
+// acknowledged that. A machine resets the connection instead, if its program has closed it.
+func (c *conn) Confirm(ctx context.Context) error {
+	const setting = "server_encoding"
+	for range 2 { // the acknowledgement of a lone packet is put off for 40 ms or more
+		c.backend.Send(&pgproto3.ParameterStatus{Name: setting, Value: sql.Settings[setting]})
+		c.flush()
+	}
+	socket, overTCP := c.socket.(*tls.Conn).NetConn().(*net.TCPConn)
+	if overTCP && !delivers(ctx, socket, stallLimit) && ctx.Err() == nil {
+		c.end(errGone)
+	}
+	return ctx.Err() // a socket is closed only once its session has ended
+}
+
+// delivers waits until the other machine has acknowledged all that was sent, and reports whether that was in time.
+func delivers(ctx context.Context, socket *net.TCPConn, limit time.Duration) bool {
+	for began := monotonic.Now(); undelivered(socket) > 0; {
+		waited := time.Since(began)
+		if waited > limit || !sleep.For(ctx, min(50*time.Microsecond+waited/4, 50*time.Millisecond)) {
+			return false
+		}
+	}
+	return true
 }
 
 // undelivered returns the bytes that the other machine has not acknowledged, or 0 if the socket is closed.

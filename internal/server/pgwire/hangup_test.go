@@ -63,3 +63,28 @@ func TestAClientThatPausesInTooLongAStatementIsToldWhy(t *testing.T) {
 		t.Errorf("the client got error %s", code)
 	}
 }
+
+func TestOnlyAClientThatIsStillThereTakesDelivery(t *testing.T) {
+	t.Parallel()
+	port, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	must(t, err)
+	defer port.Close()
+	client, err := net.Dial("tcp", port.Addr().String())
+	must(t, err)
+	socket, err := port.AcceptTCP()
+	must(t, err)
+	defer socket.Close()
+	_, err = socket.Write([]byte("there?"))
+	must(t, err)
+	if !delivers(t.Context(), socket, stallLimit) {
+		t.Error("nothing reached a client that was there")
+	}
+	_, err = client.Read(make([]byte, 100)) // or its close would be a reset, which fails the next write
+	must(t, err)
+	must(t, client.Close())
+	_, err = socket.Write([]byte("there?"))
+	must(t, err)
+	if delivers(t.Context(), socket, 100*time.Millisecond) {
+		t.Error("something reached a client that had closed its connection")
+	}
+}

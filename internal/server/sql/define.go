@@ -9,6 +9,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/server/sql/pg"
 )
 
@@ -61,12 +62,9 @@ func (p *parser) drop() *Statement {
 	ifExists := p.Accept("if", "exists")
 	names := p.namesOnly(p.subject(p.signalName))
 	purge := p.Accept("purge")
-	return writing(p.action(dropTag, nil, func(ctx context.Context, params []any, _ emitter) error {
+	return p.writing(p.action(dropTag, nil, func(ctx context.Context, params []any, _ emitter) error {
 		// The names and what they stand for are of one moment, and the commit takes nothing that has changed since.
-		ctx, err := p.Store.ReadingNow(ctx)
-		if err != nil {
-			return err
-		}
+		ctx = catalog.ReadingAt(ctx, catalog.Seen(ctx))
 		rows, err := p.rowsOf(ctx, names, params)
 		for i := 0; err == nil && i < len(rows); i++ {
 			err = p.dropAtCommit(ctx, rows[i].name, ifExists, purge, names.reads("trash"))

@@ -33,7 +33,7 @@ func (p *parser) extract() *Statement {
 	}
 	delete(model, "into") // which is a clause of its own
 	set, into := p.withAndInto(model)
-	return writing(p.action("EXTRACT", extractColumns.describe(), func(ctx context.Context, params []any, emit emitter) error {
+	return p.writing(p.action("EXTRACT", extractColumns.describe(), func(ctx context.Context, params []any, emit emitter) error {
 		rows, err := p.rowsOf(ctx, inputs, params)
 		if err != nil {
 			return err

@@ -121,7 +121,7 @@ func (p *parser) job(op string) *Statement {
 		return p.jobs(op, inputs)
 	}
 	build := p.submission(op, inputs.one)
-	return writing(p.action(strings.ToUpper(op), resultColumns.describe(), func(ctx context.Context, params []any, emit emitter) error {
+	return p.writing(p.action(strings.ToUpper(op), resultColumns.describe(), func(ctx context.Context, params []any, emit emitter) error {
 		job, err := p.runJob(ctx, build(params))
 		if err == nil {
 			emitResults(emit, job)
@@ -233,7 +233,7 @@ func (p *parser) wait() *Statement {
 func (p *parser) cancel() *Statement {
 	p.Expect("job")
 	chosen := p.jobIDs()
-	return writing(p.action("CANCEL JOB", resultColumns[:2].describe(), func(ctx context.Context, params []any, emit emitter) error {
+	statement := p.action("CANCEL JOB", resultColumns[:2].describe(), func(ctx context.Context, params []any, emit emitter) error {
 		jobs, err := p.cancelChosen(ctx, func() ([]api.Job, error) { return chosen(ctx, params) })
 		if err != nil {
 			return err
@@ -242,7 +242,9 @@ func (p *parser) cancel() *Statement {
 			emit(resultColumns[:2].row(result{Job: job})...)
 		}
 		return nil
-	}))
+	})
+	statement.writes = true // a job ends for good, so this undoes nothing however late it is
+	return statement
 }
 
 func (p *parser) explain() *Statement {
@@ -274,7 +276,9 @@ func (p *parser) explain() *Statement {
 		}
 		return nil
 	})
-	statement.writes = analyze
+	if analyze {
+		return p.writing(statement)
+	}
 	return statement
 }
 

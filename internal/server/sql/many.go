@@ -115,7 +115,7 @@ func (p *parser) jobs(op string, inputs subject) *Statement {
 		}
 	}
 	build := p.submission(op, func([]any) string { return "" })
-	return writing(p.action(strings.ToUpper(op), resultColumns.describe(), func(ctx context.Context, params []any, emit emitter) error {
+	return p.writing(p.action(strings.ToUpper(op), resultColumns.describe(), func(ctx context.Context, params []any, emit emitter) error {
 		rows, err := p.rowsOf(ctx, inputs, params)
 		if err != nil {
 			return err

@@ -115,8 +115,12 @@ func (p *parser) action(tag string, columns []pg.Column, do func(ctx context.Con
 
 // change makes a statement that commits by itself, and whose outcome a view shows. do may return a notice of that.
 func (p *parser) change(tag, view string, do func(ctx context.Context, params []any) (notice string, err error)) *Statement {
-	return writing(p.action(tag, nil, func(ctx context.Context, params []any, _ emitter) error {
-		notice, err := do(ctx, params)
+	statement := p.action(tag, nil, func(ctx context.Context, params []any, _ emitter) error {
+		var notice string
+		err := p.inTurn(ctx, func(ctx context.Context) (err error) {
+			notice, err = do(ctx, params)
+			return err
+		})
 		if err != nil {
 			return doubted(ctx, err, "the change may or may not have been made: look in the view "+view)
 		}
@@ -125,7 +129,9 @@ func (p *parser) change(tag, view string, do func(ctx context.Context, params []
 			p.client.Notify(pg.Success, notice)
 		}
 		return nil
-	}))
+	})
+	statement.writes = true
+	return statement
 }
 
 // administer is change for administrators.
@@ -136,9 +142,4 @@ func (p *parser) administer(tag, view string, do func(ctx context.Context, param
 		}
 		return "", do(ctx, params)
 	})
-}
-
-func writing(s *Statement) *Statement {
-	s.writes = true
-	return s
 }

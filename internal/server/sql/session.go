@@ -41,6 +41,8 @@ type Client interface {
 	Deallocate(name string) error
 	// CloseIdle closes every portal but the one that is running.
 	CloseIdle()
+	// Confirm returns nil once the client's end of the connection has proved to be open, at some time since the call.
+	Confirm(ctx context.Context) error
 }
 
 // Session is one user's connection. It is for one goroutine at a time.
@@ -108,6 +110,9 @@ func (s *Session) commit(ctx context.Context) error {
 }
 
 func (s *Session) drop(ctx context.Context, drops []version.Doomed) error {
+	if err := s.client.Confirm(ctx); err != nil { // the COMMIT itself may be late
+		return err
+	}
 	err := s.Store.DropTogether(ctx, s.caller, drops)
 	for i := 0; err == nil && i < len(drops); i++ {
 		slog.Info("signal dropped by SQL", "user", s.caller.Name, "signal", drops[i].String(), "purge", drops[i].Purge)

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -47,6 +48,15 @@ func (in *Ingester) CloseIngest(ctx context.Context, caller api.Caller, r api.Cl
 			in.states.Remove(r.Ref)
 			return version.ErrRaced
 		}
+		var idle []catalog.Cond
+		if v.Open && (r.Saved || r.Prefix) { // any other close says where it ends
+			idle, err = s.IdleSince(ctx, v, live)
+			if r.Discard && errors.Is(err, catalog.ErrOvertaken) { // another try would delete what its user has not seen
+				return version.ErrChanged(v.Ref())
+			} else if err != nil {
+				return err
+			}
+		}
 		if v.Open && r.Saved && !r.Prefix {
 			if err := gaps.fill(ctx, in, v); err != nil {
 				return err
@@ -55,7 +65,7 @@ func (in *Ingester) CloseIngest(ctx context.Context, caller api.Caller, r api.Cl
 		if info.Discarded, err = canClose(v, r); err != nil || !v.Open {
 			return err
 		}
-		return in.close(ctx, v, live.Same(), &written)
+		return in.close(ctx, v, live.Same(), idle, &written)
 	})
 	for _, zeros := range gaps {
 		written.rows = append(written.rows, zeros.draft.rows...)
@@ -98,7 +108,7 @@ func canClose(v *version.Version, r api.CloseIngest) (discarded int64, err error
 }
 
 // close commits an open ingest's unbroken prefix, and leaves v as the closed version.
-func (in *Ingester) close(ctx context.Context, v *version.Version, live catalog.Cond, written *draft) error {
+func (in *Ingester) close(ctx context.Context, v *version.Version, live catalog.Cond, idle []catalog.Cond, written *draft) error {
 	s := in.versions
 	h, err := s.Head(ctx, v.Name)
 	if err != nil {
@@ -145,7 +155,8 @@ func (in *Ingester) close(ctx context.Context, v *version.Version, live catalog.
 		event.OfSignal(ctx, "close", v.Ref(), fmt.Sprintf("%d samples, checksum %s", v.Samples, v.Checksum)))
 	ops = slices.Concat(ops, version.EndNotes(owner), s.AskSeal(&v.Record))
 	//guard:close-extent same
-	err = s.Commit(ctx, append(conds, same...), ops...)
+	//guard:close-not-resumed idle
+	err = s.Commit(ctx, slices.Concat(conds, same, idle), ops...)
 	written.offered, written.committed = true, err == nil
 	return err
 }

@@ -42,6 +42,9 @@ func (rw *Rewriter) AcceptLoss(ctx context.Context, caller api.Caller, text stri
 		if made = old.Ref(); old.Ingest == nil || old.Version != h.Latest {
 			return errs.Invalid.Errorf("%s is not the latest version of a recording: give a recording's name, or run a result's job again with `chirpdb remake`", old.Ref())
 		}
+		if seen := catalog.Seen(ctx); seen != 0 && h.Same.Rev > seen { // its caller has not seen what this version lacks
+			return version.ErrChanged(old.Ref())
+		}
 		if err := rw.takeUpBeforeLoss(ctx, old); err != nil {
 			return err
 		}
@@ -60,9 +63,10 @@ func (rw *Rewriter) AcceptLoss(ctx context.Context, caller api.Caller, text stri
 				return err
 			}
 			made = v.Ref()
+			ops := append(catalog.Outcome(ctx, made), next.Put(), event.OfSignal(ctx, "accept-loss", made, ""))
 			//guard:salvage-record old.Same
 			//guard:salvage-head h.Same
-			return w.Publish(ctx, &v, []catalog.Cond{old.Same, h.Same}, next.Put(), event.OfSignal(ctx, "accept-loss", made, ""))
+			return w.Publish(ctx, &v, []catalog.Cond{old.Same, h.Same}, ops...)
 		})
 	})
 	if lostPage != nil && errors.Is(err, replica.ErrNoCopy) { // no retry would help

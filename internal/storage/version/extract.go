@@ -20,6 +20,7 @@ func (w *Mover) PublishExtract(ctx context.Context, caller api.Caller, h Head, v
 	embargoes, _ := w.store.changes.Apply(v.IDs(), v.Embargoes)
 	v.Bind(embargoes)
 	ops = append(ops, h.Put().IfRoom(), event.OfSignal(ctx, "extract", v.Ref(), fmt.Sprintf("owner %s, %s; from %s", v.Owner, v.Access, v.Extracted.Input)))
+	ops = append(ops, catalog.Outcome(ctx, v.Ref())...)
 	//guard:extract-head h.Same
 	return w.Publish(ctx, v, []catalog.Cond{h.Same}, ops...)
 }

@@ -79,9 +79,14 @@ func (r *Record) PlacedAfter(seen int64) bool { return r.placed > seen }
 // at which a caller looked, unless that is 0. So no request takes what its caller never saw, or undoes a later one.
 func (r *Record) UnchangedSince(seen int64) error {
 	if seen != 0 && r.changed > seen {
-		return errs.Conflict.Errorf("%s has changed since this request was made, so nothing is done: look at it, and make the request again", r.Ref())
+		return ErrChanged(r.Ref())
 	}
 	return nil
+}
+
+// ErrChanged returns the error of such a request.
+func ErrChanged(ref signal.Ref) error {
+	return errs.Conflict.Errorf("%s has changed since this request was made, so nothing is done: look at it, and make the request again", ref)
 }
 
 // Ingest is the part of a record that only ingested versions have.

@@ -3,6 +3,7 @@ package version
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
@@ -65,4 +66,25 @@ func (s *Store) Revive(ctx context.Context, v *Version) error {
 	//guard:resume-holding v.Held.Same
 	//guard:resume-released live.Same()
 	return cmp.Or(s.Commit(ctx, []catalog.Cond{v.Same, v.Held.Same, live.Same()}, v.Held.Put(), s.Renew(v.Ingest.Writer)), ErrRaced)
+}
+
+// IdleSince returns catalog.ErrOvertaken if an open ingest has been resumed or sent a batch since catalog.Seen, and refuses one that is newer than that.
+// live is its writer's key, which each batch rewrites. The conditions hold until the ingest is resumed, which gives it a new note.
+func (s *Store) IdleSince(ctx context.Context, v *Version, live catalog.Entry) ([]catalog.Cond, error) {
+	seen, notes := catalog.Seen(ctx), notesOf(v.Ingest.Writer)
+	if seen == 0 {
+		return nil, nil
+	} else if err := v.UnchangedSince(seen); err != nil {
+		return nil, err
+	}
+	found, err := s.Catalog.ListMany(ctx, TailOf(v.Ingest.Writer), notes)
+	if err != nil {
+		return nil, err
+	}
+	// A fold may have taken the new batches' records. Revive also rewrites the writer's key, but together with the holding.
+	folded := len(v.Tail) == 0 && live.Rev > seen && live.Rev != v.Held.Same.Rev
+	if folded || slices.ContainsFunc(slices.Concat(found...), func(e catalog.Entry) bool { return e.Rev > seen }) {
+		return nil, catalog.ErrOvertaken
+	}
+	return []catalog.Cond{catalog.Unchanged(notes, seen)}, nil
 }

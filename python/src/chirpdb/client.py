@@ -203,15 +203,16 @@ class Client:
         if discard and gaps:
             raise errors.Invalid("give either discard or gaps")
         info = self._describe(signal)
-        if info["open"]:
-            request = {"name": info["name"], "version": info["version"]}
-            request |= {"prefix": True, "discard": True} if discard else {"saved": True}
-            info = self._cluster.call("POST", "/v1/ingest/close", request, LASTING)
+        version = {"name": info["name"], "version": info["version"]}
+        if info["open"] and discard:
+            info = self._as_of_now("POST", "/v1/ingest/close", version | {"prefix": True, "discard": True})
+        elif info["open"]:
+            info = self._setting("POST", "/v1/ingest/close", version | {"saved": True}, LASTING)
         return Signal(self._cluster, info)
 
     def accept_loss(self, signal: str | Signal) -> Signal:
         """Make a new version of a recording, in which whatever is lost in both copies is a gap."""
-        return Signal(self._cluster, self._cluster.call("POST", "/v1/accept-loss", name=reference_to(signal)))
+        return Signal(self._cluster, self._as_of_now("POST", "/v1/accept-loss", name=reference_to(signal)))
 
     def join(self, name: str, members: Iterable[str | Signal]) -> Signal:
         """Make one observation of several recorders' bands, given in any order. It copies no samples."""
@@ -245,7 +246,7 @@ class Client:
             raise errors.Invalid("duration is 0: give a positive number of seconds, or leave it out")
         request["input"], request["reference"] = reference_to(signal), str(request.get("reference", ""))
         request["from"] = None if from_ is None else utc_text(from_)
-        made = self._setting("POST", "/v1/extract", request)
+        made = self._setting("POST", "/v1/extract", request, request=_request_id())
         return self[f"{made['name']}@{made['version']}"]
 
     def status(self) -> dict[str, Any]:
@@ -502,14 +503,19 @@ class Client:
         with reporter(f"submit {op}", progress) as report:
             return submit_all(partial(with_predictors, self._cluster), self._submit, *made, report)
 
-    def remake(self, result: str | Signal, *, progress: Progress = None) -> Job:
-        """Run the job that made a result again, for a new version, and wait for the commit."""
-        return self._submit(self._cluster.call("GET", "/v1/signal/request", name=reference_to(result))).wait(progress)
+    def remake(self, result: str | Signal, *, key: str | None = None, progress: Progress = None) -> Job:
+        """Run the job that made a result again, for a new version, and wait for the commit.
+
+        A repeat with the same `key` gives the same job.
+        """
+        request = self._cluster.call("GET", "/v1/signal/request", name=reference_to(result))
+        return self._submit(request | {"key": key}).wait(progress)
 
     def _submit(self, request: dict[str, Any]) -> Job:
         request["key"] = request.get("key") or _request_id()  # so that no retry or later call makes two jobs
         request = with_predictor(self._cluster, request)
-        return Job(self._cluster, self._cluster.call("POST", "/v1/jobs", request))
+        once = _request_id() if request.get("if_stale") else None  # such a request uses no key
+        return Job(self._cluster, self._cluster.call("POST", "/v1/jobs", request, request=once))
 
     def explain(
         self,
