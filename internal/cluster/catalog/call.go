@@ -124,7 +124,7 @@ func (c *Catalog) connectLocked(members []Member, reusable []route) error {
 
 // Protocol starts the user agent of every client. Raise its number when nodes of the last release can't safely work beside this one's.
 // A new migration changes it too.
-var Protocol = "chirpdb/6-" + migration.Digest()
+var Protocol = "chirpdb/7-" + migration.Digest()
 
 func (c *Catalog) dial(addr string) (*grpc.ClientConn, error) {
 	creds := insecure.NewCredentials()

@@ -88,3 +88,23 @@ func TestFollowerBridgesACompaction(t *testing.T) {
 		t.Errorf("the follower has %+v", got)
 	}
 }
+
+func TestAHistoryIsWholeUnlessACompactionHasTakenSomeOfIt(t *testing.T) {
+	t.Parallel()
+	member, ctx := catalogtest.Start(t), t.Context()
+	c := catalogtest.Client(t, 0, member)
+	var revs []int64
+	for i := range 4 {
+		revs = append(revs, must(c.Commit(ctx, nil, catalog.PutJSON("key", i))))
+		must(c.Commit(ctx, nil, catalog.Put("other", nil)))
+	}
+	conn := must(grpc.NewClient("passthrough:///"+member.Addr, grpc.WithTransportCredentials(insecure.NewCredentials())))
+	defer conn.Close()
+	must(pb.NewKVClient(conn).Compact(ctx, &pb.CompactionRequest{Revision: revs[1] + 1, Physical: true}))
+	if h := must(c.History(ctx, "key", revs[1])); !h.Whole || len(h.Entries) != 2 || h.Entries[1].Rev != revs[2] {
+		t.Errorf("the last two values are %+v", h)
+	}
+	if h := must(c.History(ctx, "key", revs[0]-1)); h.Whole {
+		t.Errorf("all four values are %+v", h)
+	}
+}

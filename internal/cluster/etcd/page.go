@@ -3,12 +3,18 @@ package etcd
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/pkg/v3/traceutil"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/txn"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 )
 
 // isPage reports whether a transaction only reads, and begins with a page of a listing.
@@ -26,11 +32,44 @@ func readPage(ctx context.Context, s *etcdserver.EtcdServer, r *pb.TxnRequest) (
 	for _, op := range r.Success {
 		asked := proto.CloneOf(op.GetRequestRange())
 		asked.Revision = cmp.Or(asked.Revision, reply.Header.Revision)
-		found, _, err := txn.Range(ctx, s.Logger(), s.KV(), asked, false)
+		read := readRange
+		if catalog.AsksHistory(asked) {
+			read = readHistory
+		}
+		found, err := read(ctx, s, asked)
 		if err != nil {
 			return nil, err
 		}
 		reply.Responses = append(reply.Responses, &pb.ResponseOp{Response: &pb.ResponseOp_ResponseRange{ResponseRange: found}})
 	}
 	return reply, nil
+}
+
+func readRange(ctx context.Context, s *etcdserver.EtcdServer, r *pb.RangeRequest) (*pb.RangeResponse, error) {
+	found, _, err := txn.Range(ctx, s.Logger(), s.KV(), r, false)
+	return found, err
+}
+
+// readHistory answers catalog.History from the key's own revisions. A watch would go through every commit since, to any key.
+func readHistory(ctx context.Context, s *etcdserver.EtcdServer, r *pb.RangeRequest) (*pb.RangeResponse, error) {
+	view := s.KV().Read(mvcc.ConcurrentReadTxMode, traceutil.TODO())
+	defer view.End()
+	history := &pb.RangeResponse{}
+	for rev := r.Revision; int64(len(history.Kvs)) < r.Limit; {
+		found, err := view.Range(ctx, r.Key, nil, mvcc.RangeOptions{Rev: rev})
+		if errors.Is(err, mvcc.ErrCompacted) {
+			break
+		} else if err != nil {
+			return nil, err
+		}
+		held := &mvccpb.KeyValue{Key: r.Key}
+		if len(found.KVs) > 0 {
+			held = found.KVs[0]
+		}
+		history.Kvs, rev = append(history.Kvs, held), held.ModRevision-1
+		if held.ModRevision < r.MinModRevision {
+			break
+		}
+	}
+	return history, nil
 }

@@ -185,26 +185,37 @@ type Housed struct {
 	Place Place
 }
 
-// With returns the places once some records have been read again. Those must be all the records of the groups with
-// some first sites. A record gives only the start of its range.
+// With returns the places once some records have been written. A record gives only the start of its range.
 func (gs *Groups) With(records []Housed) *Groups {
-	slices.SortFunc(records, func(a, b Housed) int { return a.Group.Range.From.Compare(b.Group.Range.From) })
-	read := map[replica.Site]map[Group][]Housed{}
+	written := map[Group][]Housed{}
 	for _, r := range records {
-		whole := r.Group.Whole()
-		if read[whole.First.At(0)] == nil {
-			read[whole.First.At(0)] = map[Group][]Housed{}
-		}
-		parts := read[whole.First.At(0)][whole]
-		if len(parts) > 0 {
-			parts[len(parts)-1].Group.Range.To = r.Group.Range.From
-		}
-		read[whole.First.At(0)][whole] = append(parts, r)
+		written[r.Group.Whole()] = append(written[r.Group.Whole()], r)
 	}
 	next := Groups{gs.Epoch, gs.Rev, map[replica.Site]map[Group][]Housed{}}
-	maps.Copy(next.moved, gs.moved)
-	maps.Copy(next.moved, read)
+	for whole, parts := range written {
+		site := whole.First.At(0)
+		if next.moved[site] == nil {
+			next.moved[site] = map[Group][]Housed{}
+			maps.Copy(next.moved[site], gs.moved[site])
+		}
+		next.moved[site][whole] = adjoin(append(parts, gs.moved[site][whole]...))
+	}
+	for site, groups := range gs.moved {
+		if next.moved[site] == nil {
+			next.moved[site] = groups
+		}
+	}
 	return &next
+}
+
+// adjoin puts a group's parts in order, and ends each where the next begins. Of two that begin together, it keeps the first.
+func adjoin(parts []Housed) []Housed {
+	slices.SortStableFunc(parts, func(a, b Housed) int { return a.Group.Range.From.Compare(b.Group.Range.From) })
+	parts = slices.CompactFunc(parts, func(a, b Housed) bool { return a.Group.Range.From == b.Group.Range.From })
+	for i, next := range parts[1:] {
+		parts[i].Group.Range.To = next.Group.Range.From
+	}
+	return parts
 }
 
 // AnyMoved reports whether any group has a record.

@@ -114,12 +114,11 @@ func TestEveryPieceIsInOnePartAfterAnySplits(t *testing.T) {
 				homes[s.From] = goals[i]
 			}
 			parts := Cut(old.Group, old.Place.Homes, own, goals)
-			for _, part := range parts {
-				records[part.Group.Range.From] = Place{Homes: part.To}
-			}
 			var read []Housed
-			for from, place := range records {
-				read = append(read, Housed{Group{First: whole.First, Gen: whole.Gen, Range: segment.Range{From: from}}, place})
+			for _, part := range parts {
+				from := part.Group.Range.From
+				records[from] = Place{Homes: part.To}
+				read = append(read, Housed{Group{First: whole.First, Gen: whole.Gen, Range: segment.Range{From: from}}, records[from]})
 			}
 			earlier := groups
 			groups = groups.With(read)

@@ -66,12 +66,25 @@ func (s *Store) UntilCommitted(ctx context.Context, try func() error) error {
 const epochGivesWay = 30 * time.Second
 
 // giveWay waits while a transaction has asked for that, but only for so long. Nothing's safety depends on it.
+// In a rebuild every node's repairs wait here, so a node's callers share their reads, which are further apart in a large cluster.
 func (s *Store) giveWay(ctx context.Context) error {
-	const poll = 50 * time.Millisecond
-	for start := monotonic.Now(); time.Since(start) < epochGivesWay; sleep.For(ctx, poll) {
-		waiting, _, err := s.Catalog.List(ctx, waitingPrefix, catalog.ListOptions{Limit: 1, KeysOnly: true})
-		if err != nil || len(waiting) == 0 {
-			return err
+	poll := max(50*time.Millisecond, 5*s.Catalog.Rest())
+	for start := monotonic.Now(); time.Since(start) < epochGivesWay; {
+		look := s.givingWay.DoChan("", func() (any, error) {
+			shared := catalog.ReadingAt(context.WithoutCancel(ctx), 0)
+			waiting, _, err := s.Catalog.List(shared, waitingPrefix, catalog.ListOptions{Limit: 1, KeysOnly: true})
+			if len(waiting) > 0 {
+				sleep.For(ctx, poll)
+			}
+			return len(waiting) > 0, err
+		})
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case asked := <-look:
+			if !asked.Val.(bool) {
+				return asked.Err
+			}
 		}
 	}
 	return nil

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"strings"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
@@ -12,98 +11,6 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
-
-// GroupsSince returns the groups' places as of an epoch, or a later one. It asks the catalog only if this node has none so new.
-// It then reads again only the records of the groups that have the same first site as one that has changed.
-func (s *Store) GroupsSince(ctx context.Context, epoch int64) (*placement.Groups, error) {
-	if known := s.groups.Load(); known != nil && known.Epoch >= epoch {
-		return known, nil
-	}
-	// All of a node's work learns of a change at once. One caller reads the records, and the rest find them read.
-	select {
-	case s.readingGroups <- struct{}{}:
-		defer func() { <-s.readingGroups }()
-	case <-ctx.Done():
-		return nil, context.Cause(ctx)
-	}
-	known := s.groups.Load()
-	if known != nil && known.Epoch >= epoch {
-		return known, nil
-	}
-	// The epoch is read first, so the places are no older than it.
-	entries, err := s.Catalog.GetMany(ctx, EpochKey, PlacesKey)
-	if err != nil {
-		return nil, err
-	}
-	if known != nil && known.Epoch >= entries[0].Rev {
-		return known, nil
-	}
-	if known == nil {
-		known = s.relayedGroups(ctx)
-	}
-	var records []placement.Housed
-	if known == nil || known.Rev < entries[1].Rev {
-		if records, err = s.placesSince(ctx, known); err != nil {
-			return nil, err
-		}
-	}
-	groups := cmp.Or(known, &placement.Groups{}).With(records)
-	groups.Epoch, groups.Rev = entries[0].Rev, entries[1].Rev
-	s.groups.Store(groups)
-	return groups, nil
-}
-
-// relayedGroups returns the places that this node's relay has, with no epoch, or nil.
-// The records are as many as the nodes, so the catalog could not send all of them to each node that starts.
-func (s *Store) relayedGroups(ctx context.Context) *placement.Groups {
-	all, ok := s.Catalog.Relayed(ctx, groupPrefix)
-	if !ok {
-		return nil
-	}
-	records := make([]placement.Housed, len(all.Entries))
-	for i, e := range all.Entries {
-		var err error
-		if records[i], err = housedIn(e); err != nil {
-			return nil // the catalog's own copy gives the error
-		}
-	}
-	return (&placement.Groups{Rev: all.Rev}).With(records)
-}
-
-// housedIn reads a group's record.
-func housedIn(e catalog.Entry) (placement.Housed, error) {
-	place := placement.Place{Rev: e.Rev}
-	g, err := placement.ParseGroup(strings.TrimPrefix(e.Key, groupPrefix))
-	err = cmp.Or(err, e.Decode(&place))
-	return placement.Housed{Group: g, Place: place}, err
-}
-
-// placesSince returns, as of one revision, the records of each first site under which one has changed, or all if none is known.
-func (s *Store) placesSince(ctx context.Context, known *placement.Groups) (records []placement.Housed, _ error) {
-	stamps, rev, err := s.Catalog.List(ctx, regroupPrefix, catalog.ListOptions{KeysOnly: true})
-	if err != nil {
-		return nil, err
-	}
-	if known == nil {
-		stamps = []catalog.Entry{{Key: regroupPrefix}}
-	}
-	for _, stamp := range stamps {
-		if known != nil && stamp.Rev <= known.Rev {
-			continue
-		}
-		for e, err := range s.Catalog.All(ctx, groupPrefix+strings.TrimPrefix(stamp.Key, regroupPrefix), catalog.ListOptions{Rev: rev}) {
-			if err != nil {
-				return nil, err
-			}
-			record, err := housedIn(e)
-			if err != nil {
-				return nil, err
-			}
-			records = append(records, record)
-		}
-	}
-	return records, nil
-}
 
 // ErrSplit says that a group is no more. Its parts go on in its place.
 var ErrSplit = errs.Unavailable.Errorf("the group has been split")
@@ -173,17 +80,15 @@ func (s *Store) SetPlaces(ctx context.Context, places map[placement.Group]placem
 
 // PlaceChanges returns the transaction of SetPlaces.
 func PlaceChanges(places map[placement.Group]placement.Place) (conds []catalog.Cond, ops []catalog.Op) {
-	stamped := map[string]bool{}
+	var moved []string
 	for g, place := range places {
 		g.Range.To = segment.Name{}
 		key := groupPrefix + g.String()
-		if site, _, _ := strings.Cut(g.String(), "-"); !stamped[site] {
-			stamped[site], ops = true, append(ops, catalog.Put(regroupPrefix+site+"-", nil))
-		}
 		//guard:place catalog.Cond{Key: key, Rev: place.Rev}
 		conds, ops = append(conds, catalog.Cond{Key: key, Rev: place.Rev}), append(ops, catalog.PutJSON(key, place))
+		moved = append(moved, g.String())
 	}
-	return conds, append(ops, NewEpoch(), catalog.Put(PlacesKey, nil))
+	return conds, append(ops, NewEpoch(), catalog.Put(PlacesKey, nil), catalog.PutJSON(movedKey, moved))
 }
 
 // Unfit reports whether a site should hold no copies: its disk has failed, its node is lost, or it is leaving.

@@ -44,7 +44,7 @@ const (
 	sealingPrefix  = "table/sealing/"     // NAME RANDOM: some node is sealing versions of that name
 	movingPrefix   = "table/moving/"      // NAME RANDOM: some node is moving versions of that name
 	groupPrefix    = "table/group/"       // GROUP, with only the start of any range: a placement.Place. None is ever deleted
-	regroupPrefix  = "table/regrouped/"   // GROUP up to its first hyphen: rewritten with the place of any such group
+	movedKey       = "table/moved"        // the GROUPs whose places last changed. Its history has the earlier changes
 	quotaPrefix    = "table/quota/"       // USER: the most bytes that their results may take
 	spentPrefix    = "table/spent/"       // USER/RANDOM: bytes that their results have taken, or given back
 	extentPrefix   = "table/extent/"      // NAME ID: the bytes of a recording's versions together

@@ -75,6 +75,8 @@ type Store struct {
 	gates sync.Map
 	// sizingTrash shares one count of the trash between those who ask together.
 	sizingTrash singleflight.Group
+	// givingWay shares one look at waitingPrefix between those who are about to begin an epoch.
+	givingWay singleflight.Group
 	// mayBeClosed is set by whoever reads a record and finds catalog.ClosedKey.
 	mayBeClosed atomic.Bool
 	// lastSeen has names' latest numbers, as this node last saw them.

@@ -141,6 +141,9 @@ func (m *Memory) Range(ctx context.Context, r *pb.RangeRequest) (*pb.RangeRespon
 }
 
 func (m *Memory) read(r *pb.RangeRequest) *pb.RangeResponse {
+	if catalog.AsksHistory(r) {
+		return m.history(r)
+	}
 	live := m.live
 	if r.Revision > 0 && m.after(r.Revision) < len(m.events) {
 		live = m.liveAt(r.Revision)
@@ -158,6 +161,19 @@ func (m *Memory) read(r *pb.RangeRequest) *pb.RangeResponse {
 		}
 	}
 	return &pb.RangeResponse{Kvs: found}
+}
+
+func (m *Memory) history(r *pb.RangeRequest) *pb.RangeResponse {
+	var held []*mvccpb.KeyValue
+	for _, e := range slices.Backward(m.events[:m.after(cmp.Or(r.Revision, m.rev))]) {
+		if string(e.Kv.Key) != string(r.Key) {
+			continue
+		}
+		if held = append(held, e.Kv); e.Kv.ModRevision < r.MinModRevision || int64(len(held)) == r.Limit {
+			return &pb.RangeResponse{Kvs: held}
+		}
+	}
+	return &pb.RangeResponse{Kvs: append(held, &mvccpb.KeyValue{Key: r.Key})}
 }
 
 // Txn implements etcd's call. It does not describe the outcomes of inner transactions or of changes.

@@ -68,6 +68,14 @@ func converse(t *testing.T, server catalog.Member, seed uint64) (answers []strin
 			note("commit", rev, err)
 		}
 	}
+	for i := range 6 {
+		rev, err := c.Commit(ctx, nil, catalog.PutJSON([]string{"kept", "other", "kept"}[i%3], i))
+		note("write", rev, err)
+		for _, after := range []int64{0, rev - 2, rev} {
+			history, err := c.History(catalog.ReadingAt(ctx, rev-int64(i%2)), "kept", after, "other")
+			note("history", fmt.Sprint(show(history.Entries...), show(history.Beside...), history.Whole, history.Rev), err)
+		}
+	}
 	last, err := c.Commit(ctx, nil, catalog.Put("k/last", nil))
 	note("last", last, err)
 	wait, cancel := context.WithTimeout(ctx, 30*time.Second)
