@@ -32,7 +32,9 @@ const (
 	ownHorizon = 0.1
 	// mostOwn is how many of one user's earlier jobs may be on a job's nodes, or committing, before it waits, however little work they report.
 	mostOwn = 2
-	// mostPassed is how many waiting users a job may pass. The first job of each is priced again whenever anything changes.
+	// oldestReport is the age of a report in the largest cluster. A node whose report is older has stopped answering.
+	oldestReport = 15 * time.Second
+	// mostPassed is how many waiting jobs one may pass, unless it is brief beside their waits.
 	mostPassed = 16
 )
 
@@ -46,7 +48,11 @@ type Job struct {
 	Alternatives *plan.Alternatives
 	// Grant is nil until then.
 	Grant *Grant
-	// Work has the seconds that it still needs of each node.
+	// Age is the seconds since it started, or until then since it was submitted.
+	Age float64
+	// Lack says what room it waited for at the last Start. It is nil if the job only waits for its turn.
+	Lack error
+	// Work has the seconds that it still needs of each node. It is nil while its driver is not heard, and the job is then lent nothing.
 	Work map[int]float64
 	// loan is what Lend has for its driver, and barred and widest are from its last Progress.
 	loan   Loan
@@ -81,6 +87,9 @@ type Cluster struct {
 	Disk   int64         // free on all
 	// Spilled is the room that running jobs' tiles have taken, which will be free again.
 	Spilled int64
+	// Unreported is the bytes that jobs have written so lately that Disk may still count them as free, and ReportAge how late that is.
+	Unreported int64
+	ReportAge  time.Duration
 	// rooms has each node's part of those two, the largest first.
 	rooms []int64
 	// Usual is how many users have lately had jobs, and Surge how many more have now. See Lag.
@@ -100,6 +109,7 @@ func ClusterOf(reports []load.Report) Cluster {
 		if r.Unsound {
 			c.Unfit[r.Node] = true
 		}
+		c.ReportAge = max(c.ReportAge, min(duration(r.Age), oldestReport))
 		c.Memory[r.Node], c.Spilled, c.rooms = r.MemoryBudget, c.Spilled+r.Spilled, append(c.rooms, r.DiskFree+r.Spilled)
 	}
 	slices.Sort(c.rooms)
@@ -131,78 +141,6 @@ func Deadline(job *Job, submitted time.Time, jobs []*Job) time.Time {
 	return submitted.Add(duration(DeadlineFactor * (seconds - (1-briefShare)*min(seconds, brief))))
 }
 
-// Start gives grants to queued jobs in the order of their deadlines, until too few nodes are ready for one.
-// A job that waits for room, or for its own user's jobs, holds up that user's later ones. Other users' may pass it,
-// but take none of the nodes or disk for which it waits, or it might never find them free.
-// While it waits for a large job's disk, though, small ones pass it anywhere.
-//
-// Whenever nothing runs it starts something. So a job whose disk was taken while it waited
-// gets its turn, and fails, rather than waiting for ever.
-func Start(jobs []*Job, c Cluster) (started []*Job) {
-	queue := slices.DeleteFunc(slices.Clone(jobs), func(j *Job) bool { return j.Grant != nil })
-	slices.SortFunc(queue, byDue)
-	// awaitedSoon lacks the nodes of jobs that wait for a large one's disk.
-	heldUp, awaited, awaitedSoon := map[string]bool{}, map[int]bool{}, map[int]bool{}
-	var awaitedDisk int64
-	for _, job := range queue {
-		if heldUp[job.User] {
-			continue
-		}
-		v := newView(job, jobs, c)
-		grant, _ := v.cheapest()
-		small, barred := grant.Disk < v.sliver(), awaited
-		if small {
-			barred = awaitedSoon
-		}
-		lacksDisk := v.running > 0 && grant.Disk+awaitedDisk > v.freeDisk()
-		if lacksDisk && !small || v.running > 0 && !v.hasMemory(grant) || slices.ContainsFunc(grant.Nodes, func(id int) bool { return barred[id] }) {
-			heldUp[job.User], awaitedDisk = true, awaitedDisk+grant.Disk
-			for _, id := range grant.Nodes {
-				if awaited[id] = true; !lacksDisk || small || v.sliver() == 0 {
-					awaitedSoon[id] = true
-				}
-			}
-			if len(awaitedSoon) >= len(v.holders)+len(v.others) || len(heldUp) > mostPassed {
-				break
-			}
-			continue
-		}
-		if waitsForOwn(job, grant, jobs, c) {
-			heldUp[job.User] = true
-			continue
-		}
-		if v.running > 0 && v.soonest(len(grant.Nodes)) > max(horizon, job.Length/4) {
-			// A job whose width is forced can't make do with fewer nodes, so other users may. Their tasks will go after its own.
-			if heldUp[job.User] = true; v.alternatives.Fixed && len(heldUp) <= mostPassed {
-				continue
-			}
-			break
-		}
-		if lacksDisk {
-			v.largest.lent += grant.Disk
-		}
-		job.Take(grant)
-		started = append(started, job)
-	}
-	return started
-}
-
-// waitsForOwn reports whether a user's running jobs would keep the nodes of a grant busy for well past the job's start.
-func waitsForOwn(job *Job, g *Grant, jobs []*Job, c Cluster) bool {
-	own := slices.DeleteFunc(slices.Clone(jobs), func(other *Job) bool { return other.User != job.User || other.Grant == nil })
-	if len(own) == 0 || len(g.Nodes) == 0 {
-		return false
-	}
-	meets := func(other *Job) bool {
-		return 2*len(slices.DeleteFunc(slices.Clone(g.Nodes), other.Grant.has)) < len(g.Nodes)
-	}
-	if len(slices.DeleteFunc(slices.Clone(own), func(other *Job) bool { return !meets(other) || other.Due.After(job.Due) || other.Work == nil })) >= mostOwn {
-		return true
-	}
-	v, alt := newView(job, own, c), &job.Alternatives.Plans[g.Plan]
-	return v.price(alt, v.usable(g.Nodes)).Wait >= max(ownHorizon, alt.Seconds/2)
-}
-
 // Place returns the grant that a job would get if it started now, and the price of each
 // of its plans. The grant has no nodes if none that a plan needs is up.
 func Place(job *Job, jobs []*Job, c Cluster) (*Grant, []plan.Price) {
@@ -211,7 +149,8 @@ func Place(job *Job, jobs []*Job, c Cluster) (*Grant, []plan.Price) {
 
 // Take starts a job. Until its driver reports, its work is taken to be as it was priced.
 func (j *Job) Take(g *Grant) {
-	if j.Grant, j.Work, j.Written = g, make(map[int]float64, len(g.Nodes)), 0; len(g.Nodes) == 0 {
+	j.Grant, j.Work, j.Written, j.Age, j.Lack = g, make(map[int]float64, len(g.Nodes)), 0, 0, nil
+	if len(g.Nodes) == 0 {
 		return
 	}
 	alt := j.Alternatives.Plans[g.Plan]

@@ -124,24 +124,27 @@ func TestAnyQueueDrainsInOrderAndWithinMemory(t *testing.T) {
 		}
 		for len(jobs) > 0 {
 			round := Start(jobs, c)
-			// wants returns the grant that a queued job was after when its turn came.
-			wants := func(j *Job) *Grant {
+			// found returns the cluster as a queued job found it when its turn came.
+			found := func(j *Job) *view {
 				then := slices.Clone(jobs)
 				for i, other := range then {
 					if slices.Contains(round, other) && other.Due.After(j.Due) {
 						then[i] = &Job{User: other.User, Length: other.Length, Due: other.Due}
 					}
 				}
-				grant, _ := Place(j, then, c)
-				return grant
+				return newView(j, then, c)
 			}
 			for _, started := range round {
-				mayBePassed := func(j *Job) bool { // by another user, while it waits for its own, for other nodes, or for a large job's disk
+				mayBePassed := func(j *Job) bool {
+					v := found(j)
+					wants, _ := v.cheapest()
+					neverFits := !slices.ContainsFunc(j.Alternatives.Plans, func(b plan.Alternative) bool { return b.Disk <= c.Disk-v.unwritten })
+					brief := j.Lack != nil && longWait*started.Length <= newView(started, jobs, c).lasts
 					behindOwn := slices.ContainsFunc(jobs, func(own *Job) bool { return own != j && own.User == j.User && !own.Due.After(j.Due) })
-					meets := slices.ContainsFunc(wants(j).Nodes, func(id int) bool { return slices.Contains(started.Grant.Nodes, id) })
-					large := slices.ContainsFunc(jobs, func(other *Job) bool { return other.Grant != nil && other.Grant.Disk > c.Disk/100 })
-					smallerThanItsWait := large && started.Grant.Disk < c.Disk/100 && wants(j).Disk >= c.Disk/100
-					return j.User != started.User && (behindOwn || !meets || smallerThanItsWait)
+					meets := slices.ContainsFunc(wants.Nodes, func(id int) bool { return slices.Contains(started.Grant.Nodes, id) })
+					lacksDisk := j.Lack != nil && wants.Disk > v.freeDisk()
+					small := started.Grant.Disk < c.Disk/100
+					return neverFits || brief || j.User != started.User && (behindOwn || errors.Is(j.Lack, errBehindAnother) && !lacksDisk || small && j.Lack != nil && v.hasMemory(wants) || small && lacksDisk || !meets && !lacksDisk)
 				}
 				if slices.ContainsFunc(jobs, func(j *Job) bool { return j.Grant == nil && j.Due.Before(started.Due) && !mayBePassed(j) }) {
 					t.Fatalf("job %s passed one that is due earlier", started.ID)
@@ -154,7 +157,13 @@ func TestAnyQueueDrainsInOrderAndWithinMemory(t *testing.T) {
 			}
 			running := slices.DeleteFunc(slices.Clone(jobs), func(j *Job) bool { return j.Grant == nil })
 			if len(running) == 0 {
-				t.Fatal("jobs wait while none runs")
+				if slices.ContainsFunc(jobs, func(j *Job) bool { return CheckDisk(j.Alternatives, c) == nil }) {
+					t.Fatal("jobs that fit the disks wait while none runs")
+				}
+				return
+			}
+			if slices.ContainsFunc(round, func(j *Job) bool { return j.Grant.Disk > c.Disk }) {
+				t.Fatal("a job that can't fit the disks has started")
 			}
 			ends := running[rapid.IntRange(0, len(running)-1).Draw(t, "ends")]
 			jobs = slices.DeleteFunc(jobs, func(j *Job) bool { return j == ends })

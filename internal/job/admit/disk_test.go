@@ -103,7 +103,7 @@ func TestJobsDoNotFillTheDisksToTheBrimBesideOneThatIsNearlyDone(t *testing.T) {
 }
 
 func TestSmallJobsStarveNoneThatNeedsAllTheDisk(t *testing.T) {
-	running := needing("running", 2, 7, 0)
+	running := needing("running", 2, 7, 7)
 	Start([]*Job{running}, withDisks(400, 0))
 	if started := Start([]*Job{running, needing("large", 2, 800, 0), needing("small", 2, 7, 0)}, withDisks(400, 0)); len(started) > 0 {
 		t.Errorf("%s starts", started[0].ID)

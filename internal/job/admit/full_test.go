@@ -45,10 +45,10 @@ func TestAJobThatWaitsForMemoryDoesNotHoldUpOneOnOtherNodes(t *testing.T) {
 }
 
 func TestNoJobTakesTheDiskThatAnEarlierOneWaitsFor(t *testing.T) {
-	c := Cluster{Memory: map[int]int64{0: 100, 1: 100, 2: 100}, Disk: 1000}
+	c := Cluster{Memory: map[int]int64{0: 100, 1: 100, 2: 100}, Disk: 1000, rooms: []int64{1000}}
 	var jobs []*Job
 	for node, disk := range []int64{600, 600, 300} {
-		a := &plan.Alternatives{Holders: []int{node}, Plans: []plan.Alternative{{Holders: 1, Work: 0.01, Speed: 1, Seconds: 0.01, Memory: 1, Disk: disk}}}
+		a := &plan.Alternatives{Holders: []int{node}, Plans: []plan.Alternative{{Holders: 1, Work: 0.01, Speed: 1, Seconds: 0.01, Memory: 1, Disk: disk, Spill: disk}}}
 		jobs = append(jobs, &Job{ID: fmt.Sprint(node), User: fmt.Sprint(node), Length: a.Length(), Alternatives: a, Due: epoch.Add(time.Duration(node) * time.Second)})
 	}
 	if started := Start(jobs, c); len(started) != 1 {

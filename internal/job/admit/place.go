@@ -24,6 +24,7 @@ type node struct {
 	wait, all float64 // seconds of the work that is due before this job, and of all work
 	sending   float64 // the part of wait that is rows for jobs on other nodes
 	held      float64 // the seconds until the jobs that have reserved its memory end
+	lasts     float64 // the same, allowing for those that have already run for long
 	budget    int64
 	free      int64 // memory that is not reserved
 }
@@ -38,6 +39,7 @@ type view struct {
 	sending         float64 // the holders' mean
 	toll            float64 // on each node-second of its work
 	running         int     // the other jobs that have started
+	lasts           float64 // the seconds until all of those have ended
 	cluster         Cluster
 	// The running jobs have yet to write so many bytes, and may spill so many in all.
 	unwritten, spill int64
@@ -102,9 +104,11 @@ func (v *view) enter(job *Job, earlier bool) {
 	for _, id := range job.Grant.Nodes {
 		seconds = max(seconds, job.Work[id]+job.loan.Waits[id])
 	}
+	lasts := max(seconds, job.Age/ageShare)
+	v.lasts = max(v.lasts, lasts)
 	for _, id := range job.Grant.Nodes {
 		if n := v.nodes[id]; n != nil {
-			n.free, n.held = n.free-n.reservation(job.Grant.Memory), max(n.held, seconds)
+			n.free, n.held, n.lasts = n.free-n.reservation(job.Grant.Memory), max(n.held, seconds), max(n.lasts, lasts)
 		}
 	}
 }
@@ -244,7 +248,7 @@ func (v *view) sliver() int64 {
 
 // freeDisk returns what no running job has reserved.
 func (v *view) freeDisk() int64 {
-	return v.cluster.Disk - v.unwritten - v.slack - max(0, v.spill-v.cluster.Spilled)
+	return v.cluster.Disk - v.cluster.Unreported - v.unwritten - v.slack - max(0, v.spill-v.cluster.Spilled)
 }
 
 // hasMemory reports whether a grant's is free on all its nodes.

@@ -96,7 +96,7 @@ func Lend(jobs []*Job, c Cluster, now time.Time) {
 	firstClaim := true // no job that is due earlier waits to start
 	for _, job := range jobs {
 		if job.Grant == nil {
-			firstClaim = false
+			firstClaim = firstClaim && job.Lack != nil // free nodes would not start one that lacks room
 			continue
 		}
 		b := newBorrower(job, ahead)
@@ -112,7 +112,7 @@ func Lend(jobs []*Job, c Cluster, now time.Time) {
 		coming := c.rivals(job, 0)
 		rivals := min(c.rivals(job, len(byUser)-1), coming+1)
 		job.loan.Due, job.loan.Standby, job.loan.Crowding = job.Due, standby, c.toll(job, rivals, rivals)*float64(b.width)
-		if b.wanted = min(b.bestWidth(c.freeToll(coming)), job.widest) + b.heldUp(); b.wanted > b.width && firstClaim {
+		if b.wanted = min(b.bestWidth(c.freeToll(coming)), job.widest) + b.heldUp(); b.wanted > b.width && firstClaim && job.Work != nil {
 			borrowers = append(borrowers, b)
 		}
 	}

@@ -6,8 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/dustin/go-humanize"
-
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
 )
@@ -21,15 +19,17 @@ const (
 
 // CheckDisk refuses, as errs.Overloaded, a job that no wait would make room for.
 func CheckDisk(t *plan.Alternatives, c Cluster) error {
-	size := func(bytes int64) string { return humanize.IBytes(uint64(bytes)) }
+	if t == nil || len(t.Plans) == 0 { // its driver will price it
+		return nil
+	}
 	switch b, free := c.nearestToFitting(t), c.Disk+c.Spilled; {
 	case c.lacks(b) == 0:
 		return nil
 	case b.Spill > min(free, c.roomOn(b.Width())):
 		return errs.Overloaded.Errorf("the job needs %s of disk for its spill, and the nodes that would run it have %s free; split the job, as by its DMs, or drop signals",
-			size(b.Spill), size(min(free, c.roomOn(b.Width()))))
+			bytesOf(b.Spill), bytesOf(min(free, c.roomOn(b.Width()))))
 	default:
-		return errs.Overloaded.Errorf("the job needs %s of disk for two copies of its result and its spill, and the cluster has %s free; drop signals or add nodes", size(b.Disk), size(free))
+		return errs.Overloaded.Errorf("the job needs %s of disk for two copies of its result and its spill, and the cluster has %s free; drop signals or add nodes", bytesOf(b.Disk), bytesOf(free))
 	}
 }
 

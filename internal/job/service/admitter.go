@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -37,6 +38,7 @@ type admitter struct {
 		slowDisks []int
 		surveyed  time.Time
 		lent      time.Time // when free nodes last were
+		writes    []write   // the latest last
 	}
 }
 
@@ -49,6 +51,9 @@ type entry struct {
 	bulk    int
 	offered time.Time
 	heard   time.Time // when it was last started or reported on
+	aged    time.Time // when its Age began
+	// unfit is when it was first found not to fit the disks, whatever jobs end. It is zero if it fits.
+	unfit time.Time
 	// leaves is open while the catalog shows it as queued.
 	leaves     chan struct{}
 	supervised bool
@@ -89,6 +94,7 @@ func (a *admitter) follow(ctx context.Context, supervise func(record)) error {
 		for _, r := range due {
 			supervise(r)
 		}
+		a.failUnfit(ctx)
 		a.makeRoomFor(active)
 		if a.admitter.Store(a); overdue && time.Since(read) > promiseLasts {
 			break
@@ -148,6 +154,9 @@ func (a *admitter) step(active []catalog.Entry, read time.Time) (due []record, o
 		overdue = overdue || e.record == nil && time.Since(e.offered) > promiseLasts
 		switch {
 		case !listed[id] && (e.record != nil || read.Sub(e.offered) > promiseLasts):
+			if e.record != nil && e.Grant != nil {
+				a.noteWritten(e, e.Grant.Disk-e.Grant.Spill)
+			}
 			e.wake()
 			delete(a.mu.jobs, id)
 		case e.Grant == nil:
@@ -181,7 +190,7 @@ func (a *admitter) enter(stored catalog.Entry) {
 		if e != nil {
 			e.wake()
 		}
-		e = &entry{Job: r.demand(), heard: monotonic.Now()}
+		e = &entry{Job: r.demand(), heard: monotonic.Now(), aged: a.Clock.Local(cmp.Or(r.Started, r.Submitted))}
 		a.mu.jobs[r.ID] = e
 	}
 	e.stored, e.bulk = stored, bulk(r.Job)
@@ -195,8 +204,9 @@ func (a *admitter) enter(stored catalog.Entry) {
 
 // jobs lists the unfinished jobs. The lock must be held.
 func (a *admitter) jobs() []*admit.Job {
-	jobs := make([]*admit.Job, 0, len(a.mu.jobs))
+	jobs, now := make([]*admit.Job, 0, len(a.mu.jobs)), monotonic.Now()
 	for _, e := range a.mu.jobs {
+		e.Age = now.Sub(e.aged).Seconds()
 		jobs = append(jobs, e.Job)
 	}
 	return jobs
@@ -220,7 +230,8 @@ func (a *admitter) queuedBulk() queuedBulk {
 func (a *admitter) start(c admit.Cluster) {
 	for _, job := range admit.Start(a.jobs(), c) {
 		e := a.mu.jobs[job.ID]
-		if e.heard = monotonic.Now(); e.record != nil {
+		e.heard, e.aged = monotonic.Now(), monotonic.Now()
+		if e.record != nil {
 			a.nudge()
 		}
 	}
@@ -232,6 +243,7 @@ func (s *Service) cluster() admit.Cluster { return admit.ClusterOf(s.Picture.Cac
 func (a *admitter) cluster() admit.Cluster {
 	c := a.Service.cluster()
 	c.Usual, c.Surge = a.mu.lag.Crowd()
+	c.Unreported = a.writtenWithin(c.ReportAge)
 	for _, node := range a.Spared() {
 		c.Unfit[node] = true
 	}

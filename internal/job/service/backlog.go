@@ -43,7 +43,8 @@ func (s *Service) serveReport(_ context.Context, left workLeft) (advice dispatch
 	defer a.mu.Unlock()
 	if e := a.mu.jobs[left.ID]; e != nil && e.Grant != nil {
 		e.Report(left.Progress)
-		e.Written, e.heard = left.Written, monotonic.Now()
+		a.noteWritten(e, left.Written)
+		e.heard = monotonic.Now()
 		if time.Since(a.mu.lent) >= admit.LendEvery || !e.HasLoan() {
 			c, now := a.cluster(), a.Clock.Now().Add(-a.lag())
 			a.start(c)

@@ -112,7 +112,7 @@ func (s *Service) serveOffer(_ context.Context, o offer) (verdict, error) {
 	defer a.mu.Unlock()
 	e, known := a.mu.jobs[o.ID] // as it is if the offer came twice
 	if !known {
-		e = &entry{Job: o.demand(a.jobs(), a.lag()), offered: monotonic.Now(), bulk: o.Bulk}
+		e = &entry{Job: o.demand(a.jobs(), a.lag()), offered: monotonic.Now(), aged: monotonic.Now(), bulk: o.Bulk}
 	}
 	if o.Purpose == toReplan {
 		e.Alternatives = o.Alternatives
@@ -130,6 +130,27 @@ func (s *Service) serveOffer(_ context.Context, o offer) (verdict, error) {
 		}
 	}
 	return v, nil
+}
+
+// withdraw gives back the nodes, and the place in the queue, of an offered job that is not to be written.
+func (s *Service) withdraw(ctx context.Context, id string) {
+	asking, cancel := context.WithTimeout(rpc.Hurried(context.WithoutCancel(ctx), true), offerTimeout)
+	defer cancel()
+	_ = s.askAdmitter(asking, withdrawPath, id, nil) // or its promise runs out
+}
+
+func (s *Service) serveWithdrawal(_ context.Context, id string) (any, error) {
+	a := s.admitter.Load()
+	if a == nil {
+		return nil, s.notAdmitting()
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if e := a.mu.jobs[id]; e != nil && e.record == nil {
+		delete(a.mu.jobs, id)
+		a.nudge()
+	}
+	return nil, nil
 }
 
 func (s *Service) askAdmitter(ctx context.Context, path string, in, out any) error {

@@ -65,6 +65,7 @@ func (s *Service) Wait(ctx context.Context, id string, maxWait time.Duration) (a
 		}
 		if !monotonic.Now().Before(deadline) || !sleep.For(ctx, pause) {
 			age(&job, s.Clock.Now())
+			s.addLack(ctx, &job)
 			return job, ctx.Err()
 		}
 	}
@@ -85,6 +86,7 @@ func (s *Service) WithProgress(ctx context.Context, job api.Job) api.Job {
 		}
 	}
 	age(&job, s.Clock.Now())
+	s.addLack(ctx, &job)
 	return job
 }
 

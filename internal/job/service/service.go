@@ -46,6 +46,8 @@ const (
 	stopPath     = rpc.Prefix + "job/stop"
 	reportPath   = rpc.Prefix + "job/report"
 	offerPath    = rpc.Prefix + "job/offer"
+	withdrawPath = rpc.Prefix + "job/withdraw"
+	lackPath     = rpc.Prefix + "job/lack"
 	startPath    = rpc.Prefix + "job/await-start"
 
 	// admission is the name that the admitter holds.
@@ -115,6 +117,8 @@ func (s *Service) Routes(mux *http.ServeMux) {
 	mux.Handle("POST "+progressPath, rpc.JSON(s.progress))
 	mux.Handle("POST "+reportPath, rpc.JSON(s.serveReport))
 	mux.Handle("POST "+offerPath, rpc.JSON(s.serveOffer))
+	mux.Handle("POST "+withdrawPath, rpc.JSON(s.serveWithdrawal))
+	mux.Handle("POST "+lackPath, rpc.JSON(s.serveLack))
 	mux.Handle("POST "+startPath, rpc.JSON(s.awaitStart))
 	mux.Handle("POST "+queuePath, rpc.JSON(s.serveQueue))
 	mux.Handle("POST "+strainPath, rpc.JSON(s.serveStrain))

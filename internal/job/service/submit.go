@@ -173,6 +173,7 @@ func (s *Service) draft(ctx context.Context, caller api.Caller, request api.JobR
 	}
 	choice, err := d.fit(planner, v.Grant)
 	if err != nil {
+		s.withdraw(ctx, d.ID)
 		return nil, err
 	}
 	d.setPlan(choice, problem, s.reports)
@@ -301,6 +302,9 @@ func (s *Service) enqueue(ctx context.Context, d *draft) error {
 	ops = append(ops, outcome...)
 	s.joinEarly(d.record, d.earlyNodes)
 	rev, err := s.Catalog.Commit(ctx, conds, ops...)
+	if errors.Is(err, errs.Conflict) || errors.Is(err, errs.Overloaded) { // after any other error it may have been written
+		s.withdraw(ctx, d.ID)
+	}
 	if err == nil && d.State == api.Running && d.Driver == s.Peers.Self() {
 		own := *d.record
 		own.rev = rev
