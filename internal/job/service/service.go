@@ -106,7 +106,7 @@ func New(c Config) *Service {
 	s.worker = worker.New(worker.Config{
 		Peers: c.Peers, Store: c.Store, Monitor: c.Monitor, Memory: c.Memory, SpillDirs: c.SpillDirs, Scratch: c.Scratch, Current: s.current,
 	})
-	c.Store.Saved = s.worker.Ingested
+	c.Store.Saved, c.Store.Files.SetAside = s.worker.Ingested, s.worker.SetAside
 	return s
 }
 

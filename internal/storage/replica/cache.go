@@ -58,13 +58,20 @@ type cacheKey struct {
 	decoded bool
 }
 
-// supplier gets the whole of a piece, and runs keep on it.
+// supplier gets the whole of a piece, and runs keep on it. It must bound the memory of all its calls together.
+// Its context ends once the piece has had no reader for homeTimeout.
 type supplier func(ctx context.Context, keep func([]byte) error) error
 
 type cached struct {
 	size   int64
-	read   time.Time // guarded by the cache's lock
 	expiry *time.Timer
+	// abandon ends the fill.
+	abandon context.CancelFunc
+
+	// These are guarded by the cache's lock. users counts the readers, and the fill until it ends. The file is closed once it is removed and has none.
+	read    time.Time
+	users   int
+	removed bool
 
 	// The rest is set before filled is closed.
 	filled chan struct{}
@@ -83,20 +90,12 @@ func (c *cache) read(ctx context.Context, key cacheKey, size int64, spans []segm
 		return errNoCacheRoom
 	}
 	if e == nil {
-		e = &cached{size: size, filled: make(chan struct{})}
-		e.expiry = time.AfterFunc(CacheLasts, func() { c.evict(key, e) })
-		c.pieces[key], c.bytes = e, c.bytes+size
-		go func() { // which outlasts a reader that gives up
-			if e.err = c.fill(context.WithoutCancel(ctx), e, fetch); e.err != nil {
-				slog.Debug("a piece was not cached", "cause", e.err)
-				c.evict(key, e)
-			}
-			close(e.filled)
-		}()
+		e = c.beginFill(ctx, key, size, fetch)
 	}
-	e.read = monotonic.Now()
+	e.read, e.users = monotonic.Now(), e.users+1
 	e.expiry.Reset(CacheLasts)
 	c.mu.Unlock()
+	defer c.leave(e)
 	select {
 	case <-e.filled:
 	case <-ctx.Done():
@@ -111,6 +110,57 @@ func (c *cache) read(ctx context.Context, key cacheKey, size int64, spans []segm
 		c.evict(key, e)
 	}
 	return err
+}
+
+// beginFill enters a piece, and fetches it. That outlasts a reader that gives up, as most do before they ask again with more patience. The lock is held.
+func (c *cache) beginFill(ctx context.Context, key cacheKey, size int64, fetch supplier) *cached {
+	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	e := &cached{size: size, abandon: cancel, users: 1, filled: make(chan struct{})}
+	e.expiry = time.AfterFunc(CacheLasts, func() { c.evict(key, e) })
+	c.pieces[key], c.bytes = e, c.bytes+size
+	go func() {
+		defer cancel()
+		if e.err = c.fill(ctx, e, fetch); e.err != nil {
+			if ctx.Err() != nil { // its readers have not been cancelled
+				e.err = errNoCacheRoom
+			}
+			slog.Debug("a piece was not cached", "cause", e.err)
+			c.evict(key, e)
+		}
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		close(e.filled)
+		e.expiry.Reset(CacheLasts)
+		c.leaveLocked(e)
+	}()
+	return e
+}
+
+func (c *cache) leave(e *cached) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.leaveLocked(e)
+}
+
+func (c *cache) leaveLocked(e *cached) {
+	e.users--
+	select {
+	case <-e.filled:
+		e.closeIfUnused()
+	default:
+		if e.users == 1 { // only the fill is left
+			e.expiry.Reset(homeTimeout)
+		}
+	}
+}
+
+func (e *cached) closeIfUnused() {
+	if e.removed && e.users == 0 {
+		e.expiry.Stop()
+		if e.file != nil {
+			go e.file.Close() //nolint:errcheck // it has no name
+		}
+	}
 }
 
 // has reports whether a piece is cached, or on its way.
@@ -146,6 +196,7 @@ func (c *cache) fill(ctx context.Context, e *cached, fetch supplier) error {
 }
 
 // makeRoom evicts the pieces that were read longest ago, and reports whether a new one may stay.
+// It spares those that are being read or fetched, which would only be fetched again.
 func (c *cache) makeRoom(added *cached, free int64) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -154,9 +205,12 @@ func (c *cache) makeRoom(added *cached, free int64) bool {
 		var oldest *cached
 		var key cacheKey
 		for k, e := range c.pieces {
-			if oldest == nil || e.read.Before(oldest.read) {
+			if e.users == 0 && (oldest == nil || e.read.Before(oldest.read)) {
 				key, oldest = k, e
 			}
+		}
+		if oldest == nil {
+			return false
 		}
 		c.remove(key, oldest)
 	}
@@ -183,16 +237,12 @@ func (c *cache) evict(key cacheKey, e *cached) {
 	}
 }
 
-// remove frees a piece, which fails those who are reading it. The lock is held.
+// remove frees a piece once those who are reading it have done, and fails those who are waiting for it. The lock is held.
 func (c *cache) remove(key cacheKey, e *cached) {
 	delete(c.pieces, key)
-	c.bytes -= e.size
-	e.expiry.Stop()
-	go func() {
-		if <-e.filled; e.file != nil {
-			_ = e.file.Close() // it has no name
-		}
-	}()
+	c.bytes, e.removed = c.bytes-e.size, true
+	e.abandon()
+	e.closeIfUnused()
 }
 
 // copyTo writes only bytes whose pages have passed their checksums.

@@ -10,10 +10,12 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/memnet"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/base/spool"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
 
@@ -192,6 +194,65 @@ func TestRowsThatDoNotMatchTheirChecksumAreNotCached(t *testing.T) {
 		p.Sum++
 		if c.stores[4].FillCaches(c.ctx, onRing(2), []Piece{p}, true) || c.stores[2].cache.has(keyOf(&p)) {
 			t.Error("the home has kept them")
+		}
+	})
+}
+
+func TestFillsTakeNoMoreThanTheirRoomHoweverManyPiecesAreAskedFor(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3)
+		const pieces, size, atOnce = 24, 20_000, 3
+		home := c.stores[2]
+		home.cache.dirs, home.fillRooms[0] = []string{t.TempDir()}, spool.NewBudget(atOnce*size, nil, nil)
+		var mu sync.Mutex
+		var held, most int64
+		home.SetAside = func(bytes int64) {
+			mu.Lock()
+			defer mu.Unlock()
+			held += bytes
+			most = max(most, held)
+		}
+		var readers sync.WaitGroup
+		for holder := range Copies {
+			c.onGet(holder, func(*http.Request) { time.Sleep(20 * time.Millisecond) })
+		}
+		data := noise(size)
+		stored := make([]Piece, pieces)
+		for i := range stored {
+			stored[i] = c.written(data)
+		}
+		for _, p := range stored {
+			p.Box.To = size / 2
+			p.Sum = p.SumOf(data)
+			readers.Go(func() {
+				var got bytes.Buffer
+				if err := home.readCached(c.ctx, segment.Job, newAtHome(&p, 2), []segment.Span{{To: 2}}, &got); err != nil || !bytes.Equal(got.Bytes(), data[:2]) {
+					t.Errorf("a sliver was misread: %v", err)
+				}
+			})
+		}
+		if readers.Wait(); most < size || most > atOnce*size || held != 0 {
+			t.Errorf("fills took up to %d bytes of the jobs' memory, and still have %d", most, held)
+		}
+	})
+}
+
+func TestAPieceOnItsWayIsNotEvictedForAnotherButIsGivenUpOnceNobodyWaits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := &cache{dirs: []string{t.TempDir()}, pieces: map[cacheKey]*cached{}}
+		ctx, leave := context.WithCancel(t.Context())
+		go c.read(ctx, cacheKey{sum: 1}, 100, nil, nil, func(ctx context.Context, _ func([]byte) error) error { //nolint:errcheck // it is cancelled
+			<-ctx.Done()
+			return ctx.Err()
+		})
+		synctest.Wait()
+		c.bytes += 100
+		if c.makeRoom(&cached{size: 100}, 150/CacheShare-100) || !c.has(cacheKey{sum: 1}) {
+			t.Error("with room for one piece, another takes that of the one on its way")
+		}
+		leave()
+		if time.Sleep(homeTimeout + time.Second); c.has(cacheKey{sum: 1}) {
+			t.Error("the fill goes on for nobody")
 		}
 	})
 }

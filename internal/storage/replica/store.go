@@ -76,6 +76,11 @@ type Config struct {
 
 // Store is one node's access to the cluster's files.
 type Store struct {
+	// SetAside takes the bytes of a cache's fill from the jobs' memory, or gives them back if they are negative. Set it before the store runs.
+	SetAside func(bytes int64)
+	// fillRooms bounds those fills, by the caches that they come through. A fill waits only for those with fewer, so no two wait for each other.
+	fillRooms [mostHops + 1]*spool.Budget
+
 	homeTimes   hedge.Times // of reads from caches
 	self        int
 	pace        time.Duration
@@ -138,6 +143,10 @@ func New(c Config) *Store {
 		catalogHome: c.CatalogHome, dirs: c.Dirs, cache: cache{dirs: dirs, pieces: map[cacheKey]*cached{}}, filling: make(chan struct{}, 1),
 	}
 	s.batchRoom, s.cache.scratch = spool.NewBudget(buffers, dirs, s.spool), s.Scratch
+	for hops := range s.fillRooms {
+		s.fillRooms[hops] = spool.NewBudget(buffers/2, nil, c.Scratch)
+	}
+	s.SetAside = func(int64) {}
 	s.askedRuns, s.servedRuns = priority.NewRoom(listedRuns), priority.NewRoom(listedRuns)
 	s.repairAfter, s.now = cmp.Or(c.RepairAfter, lostPaces*s.pace), c.Now
 	for role := range s.turns.next { // or in a rebuild every node would begin with the same segment

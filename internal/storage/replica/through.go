@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
-	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
 	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/health"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
@@ -25,6 +24,8 @@ const (
 	fillWait = leastReadTimeout / 2
 	// homeTimeout is how long another node's cache may take to fill, from holders that all the other homes are asking too.
 	homeTimeout = 10 * time.Second
+	// mostHops is how many caches a fill may come through: a reader's, through the second home and the first.
+	mostHops = 2
 )
 
 var errFilling = errs.Conflict.Errorf("the piece is still on its way to this node's cache")
@@ -171,17 +172,20 @@ func (s *Store) readCached(ctx context.Context, class segment.Class, home *atHom
 	p := &home.Piece
 	return s.cache.read(ctx, keyOf(p), p.Size, spans, w, func(ctx context.Context, keep func([]byte) error) error {
 		var source *atHome
+		hops := 0
 		if k := slices.IndexFunc(home.Sources, s.cacheServes); k >= 0 {
-			source = newAtHome(p, home.Sources[k], home.Sources[k+1:]...)
+			source, hops = newAtHome(p, home.Sources[k], home.Sources[k+1:]...), len(home.Sources)-k
 		}
-		data := memory.Get(int(p.Size))
-		defer data.Release()
-		if err := s.fetchFrom(ctx, source, class, p, byteRange(*p, segment.Span{To: p.Size}), [][]byte{data.Bytes}); err != nil {
-			return err
-		}
-		if p.SumOf(data.Bytes) != p.Sum {
-			return errs.Corrupt.Errorf("the rows of box %+v don't match their checksum, so they are not cached", p.Box)
-		}
-		return keep(data.Bytes)
+		return s.fillRooms[min(hops, mostHops)].With(ctx, p.Size, func(data []byte) error {
+			s.SetAside(p.Size)
+			defer s.SetAside(-p.Size)
+			if err := s.fetchFrom(ctx, source, class, p, byteRange(*p, segment.Span{To: p.Size}), [][]byte{data}); err != nil {
+				return err
+			}
+			if p.SumOf(data) != p.Sum {
+				return errs.Corrupt.Errorf("the rows of box %+v don't match their checksum, so they are not cached", p.Box)
+			}
+			return keep(data)
+		})
 	})
 }
