@@ -18,7 +18,7 @@ type History struct {
 }
 
 // History returns the values that a key has been given after a revision, and in the same call the entries of some
-// other keys. The key must never be deleted. Its cost to a member grows with those values, and with nothing else.
+// other keys. It goes back no further than a deletion of the key. Its cost to a member grows with those values, and with nothing else.
 func (c *Catalog) History(ctx context.Context, key string, after int64, beside ...string) (History, error) {
 	page, err := c.fetch(ctx, &pb.RangeRequest{Key: []byte(key), MinModRevision: after + 1, Limit: longestHistory}, beside)
 	last := len(page.Entries) - 1

@@ -200,6 +200,7 @@ func waitsForOwn(job *Job, g *Grant, jobs []*Job, c Cluster) bool {
 	if len(slices.DeleteFunc(slices.Clone(own), func(other *Job) bool { return !meets(other) || other.Due.After(job.Due) || other.Work == nil })) >= mostOwn {
 		return true
 	}
-	v, alt := newView(job, own, c), &job.Alternatives.Plans[g.Plan]
-	return v.price(alt, v.usable(g.Nodes)).Wait >= max(ownHorizon, alt.Seconds/2)
+	v, alt := newView(job, own, c), job.Alternatives.Plans[g.Plan]
+	alt.Memory = g.Memory // which may have been squeezed
+	return v.price(&alt, v.usable(g.Nodes)).Wait >= max(ownHorizon, alt.Seconds/2)
 }

@@ -169,7 +169,11 @@ func (m *Memory) history(r *pb.RangeRequest) *pb.RangeResponse {
 		if string(e.Kv.Key) != string(r.Key) {
 			continue
 		}
-		if held = append(held, e.Kv); e.Kv.ModRevision < r.MinModRevision || int64(len(held)) == r.Limit {
+		if e.Type == mvccpb.Event_DELETE {
+			break
+		}
+		held = append(held, e.Kv)
+		if e.Kv.ModRevision < r.MinModRevision || int64(len(held)) == r.Limit {
 			return &pb.RangeResponse{Kvs: held}
 		}
 	}

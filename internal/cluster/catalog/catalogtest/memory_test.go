@@ -68,8 +68,8 @@ func converse(t *testing.T, server catalog.Member, seed uint64) (answers []strin
 			note("commit", rev, err)
 		}
 	}
-	for i := range 6 {
-		rev, err := c.Commit(ctx, nil, catalog.PutJSON([]string{"kept", "other", "kept"}[i%3], i))
+	for i := range 9 {
+		rev, err := c.Commit(ctx, nil, []catalog.Op{catalog.PutJSON("kept", i), catalog.PutJSON("other", i), catalog.PutJSON("kept", i), catalog.PutJSON("kept", i), catalog.Delete("kept")}[i%5])
 		note("write", rev, err)
 		for _, after := range []int64{0, rev - 2, rev} {
 			history, err := c.History(catalog.ReadingAt(ctx, rev-int64(i%2)), "kept", after, "other")
