@@ -363,7 +363,7 @@ func callHedged[T any](ctx context.Context, c *Catalog, hedge time.Duration, try
 }
 
 // ErrFull refuses a commit for which the catalog has no room.
-var ErrFull = errs.Overloaded.Errorf("the catalog is full: drop signals or versions that are no longer needed, and room returns within ten minutes")
+var ErrFull = errs.Overloaded.Errorf("the catalog is full: drop signals or versions that are no longer needed, or free room on its members' disks, and room returns within ten minutes")
 
 // refusal returns the error for an answer that another member would give too, or else nil.
 func refusal(err error) error {

@@ -9,12 +9,13 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/recovery"
 )
 
-// Quota is the most bytes in use at which commits that begin new work are accepted.
+// Quota is the most bytes in use at which commits that begin new work are accepted. It is less if the members' disks are small.
 const Quota = 8 << 30
 
 // Status is what a member says of the catalog.
 type Status struct {
 	Bytes  int64 // in use
+	Limit  int64 // see Quota
 	Leader int   // a node
 }
 
@@ -37,5 +38,5 @@ func (c *Catalog) statusAt(ctx context.Context, to route) (Status, error) {
 	if status.GetLeader() == 0 {
 		return Status{Leader: -1}, err
 	}
-	return Status{status.DbSizeInUse, recovery.Replica{ID: status.Leader}.Node()}, nil
+	return Status{status.DbSizeInUse, status.DbSizeQuota, recovery.Replica{ID: status.Leader}.Node()}, nil
 }

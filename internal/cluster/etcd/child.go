@@ -1,6 +1,7 @@
 package etcd
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"log/slog"
@@ -70,6 +71,7 @@ type child struct {
 	origin       atomic.Pointer[trust.Origin] // set just before hasLog
 	behind       atomic.Bool
 	guard        *guard
+	log          *boundedLog
 	copying      transfers
 	syncs, wakes lagTimes
 	// drag is the last that the node has ordered, or 0.
@@ -121,22 +123,24 @@ func serve(stdin *json.Decoder) (status int, err error) {
 	server.GoAttach(func() { select {} })
 	callers := watchCallers(server, id.Self(), c.Timeouts.Claim, &c.drag)
 	clients, peers := c.conns.split(c.port)
-	failed := make(chan error)
+	failed, room := make(chan error), newRoom(server, c.log, func() (int64, error) { return spaceIn(c.Dir) })
 	go func() {
-		failed <- Clients(server, quota, append(c.guard.screen(), grpc.InTapHandle(c.admit))...).Serve(callers.on(clients))
+		failed <- Clients(server, room.quota, append(c.guard.screen(), room.screen(), grpc.InTapHandle(c.admit))...).Serve(callers.on(clients))
 	}()
 	// etcd's calls have no timeout, so a connection that it kept from before a cut would hold one up long after.
-	raft := &http.Server{Handler: peerHandler(server, c.guard, &c.copying, failed), IdleTimeout: time.Second, ReadHeaderTimeout: c.conns.handshake}
+	raft := &http.Server{Handler: peerHandler(server, room.telling(c.guard), &c.copying, failed), IdleTimeout: time.Second, ReadHeaderTimeout: c.conns.handshake}
 	go func() { failed <- raft.Serve(callers.on(peers)) }()
 	go c.followDrag(server)
 	go c.watchProgress(server)
 	go timeWakes(&c.wakes)
 	go skipBacklogs(server)
 	go defragment(server)
+	go room.keep(context.Background())
 	go c.guard.keepTally()
 	go c.guard.keepScrubbing()
 	go func() {
 		others := newComparer(c.guard, c.conns)
+		others.hear = room.hear
 		if !c.Founder {
 			others.awaitAgreement()
 			if err := c.prove(server); err != nil {
@@ -243,6 +247,7 @@ func (c *child) start(dir string) (*etcdserver.EtcdServer, error) {
 		return nil, err
 	}
 	timeSyncs(s, &c.syncs)
+	c.log = boundLog(s)
 	s.Start()
 	return s, nil
 }

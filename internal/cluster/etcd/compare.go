@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/recovery"
@@ -23,12 +24,14 @@ const tallyPath = "/chirpdb/tally"
 type comparer struct {
 	*guard
 	client *http.Client
+	// hear is given the header of each answer.
+	hear func(from types.ID, answer http.Header)
 }
 
 func newComparer(g *guard, conns *connTable) *comparer {
 	calls := &http.Transport{DialContext: (&net.Dialer{Timeout: conns.handshake}).DialContext}
 	conns.secure(calls)
-	return &comparer{g, &http.Client{Transport: calls, Timeout: electionOf(g.server)}}
+	return &comparer{g, &http.Client{Transport: calls, Timeout: electionOf(g.server)}, func(types.ID, http.Header) {}}
 }
 
 // ServeHTTP gives the tally of a revision, unless the caller means another member that has had this address.
@@ -47,6 +50,7 @@ func (c *comparer) ask(m *membership.Member, rev int64) (t tally, ok bool) {
 		return t, false
 	}
 	defer resp.Body.Close()
+	c.hear(m.ID, resp.Header)
 	return t, resp.StatusCode == http.StatusOK && json.NewDecoder(resp.Body).Decode(&t) == nil
 }
 

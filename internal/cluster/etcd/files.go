@@ -37,12 +37,22 @@ func sizeFiles() {
 
 // RoomForAnother returns the bytes that a new member needs for a copy of the catalog in dir, or 0 if there is none.
 func RoomForAnother(dir string) int64 {
-	const forLog, block = 4 << 20, 512
-	var database syscall.Stat_t
-	if syscall.Stat(datadir.ToBackendFileName(dir), &database) != nil {
+	const forLog = 4 << 20
+	database := allocated(datadir.ToBackendFileName(dir))
+	if database == 0 {
 		return 0
 	}
-	return forLog + database.Blocks*block*5/4 // its length includes a hole
+	return forLog + database*5/4
+}
+
+// allocated returns the bytes that a file takes on its disk, or 0 if there is none. A database's length includes a hole.
+func allocated(path string) int64 {
+	const block = 512
+	var file syscall.Stat_t
+	if syscall.Stat(path, &file) != nil {
+		return 0
+	}
+	return file.Blocks * block
 }
 
 // A draft is the files of a member that has yet to start.
@@ -68,36 +78,18 @@ func newDraft(dir, database string) (*draft, error) {
 	}
 	path := datadir.ToBackendFileName(dir)
 	if database != "" {
-		take := copyDatabase
 		if disk.Within(database, dir) {
-			take = moveDatabase
+			err = moveDatabase(database, path)
+		} else {
+			err = copyDatabase(database, path, allocated(database) > free/4)
 		}
-		if err := take(database, path); err != nil {
+		if err != nil {
 			return nil, err
 		}
 	}
 	d := &draft{dir: dir, db: backend.NewDefaultBackend(serverLog(), path)}
 	schema.CreateMetaBucket(d.db.BatchTx())
 	return d, nil
-}
-
-// copyDatabase copies the records and not the pages, so that no rot in the file's structure is handed on.
-// It leaves the syncing to the database's next commit.
-func copyDatabase(from, to string) error {
-	const bytesPerCommit = 16 << 20
-	in, err := bbolt.Open(from, 0, &bbolt.Options{ReadOnly: true})
-	if err != nil {
-		return err
-	}
-	defer in.Close()
-	if err := in.View(checkTree); err != nil {
-		return err
-	}
-	out, err := bbolt.Open(to, 0o600, &bbolt.Options{NoSync: true, NoGrowSync: true, NoFreelistSync: true})
-	if err != nil {
-		return err
-	}
-	return errors.Join(bbolt.Compact(out, in, bytesPerCommit), out.Close())
 }
 
 // moveDatabase takes over one that is already a copy, since a node need not have room for another. So its structure must be sound.

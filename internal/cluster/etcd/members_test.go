@@ -35,9 +35,11 @@ func serveAlone(dir string) (*etcdserver.EtcdServer, string) {
 	return s, serveClients(s, newGuard(s))
 }
 
+func fullQuota() int64 { return catalog.Quota }
+
 func serveClients(s *etcdserver.EtcdServer, g *guard) (addr string) {
 	port := must(net.Listen("tcp", "127.0.0.1:0"))
-	go Clients(s, quota, g.screen()...).Serve(port) //nolint:errcheck // it ends with the process
+	go Clients(s, fullQuota, g.screen()...).Serve(port) //nolint:errcheck // it ends with the process
 	return port.Addr().String()
 }
 

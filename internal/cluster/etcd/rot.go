@@ -26,6 +26,8 @@ func dieOfRot(why any) {
 // So a member ends before rot can make it apply a commit that the others refuse, or the reverse.
 type checkedStore struct {
 	mvcc.WatchableKV
+	// applying, if set, is called as each commit is applied.
+	applying func()
 
 	// mu is held to change open, the store's database, and read-held by those who use that behind the store's back.
 	mu   sync.RWMutex
@@ -37,6 +39,9 @@ func (s *checkedStore) Read(mode mvcc.ReadTxMode, trace *traceutil.Trace) mvcc.T
 }
 
 func (s *checkedStore) Write(trace *traceutil.Trace) mvcc.TxnWrite {
+	if s.applying != nil {
+		s.applying()
+	}
 	return checkedWrite{s.WatchableKV.Write(trace)}
 }
 

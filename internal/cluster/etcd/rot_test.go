@@ -84,11 +84,16 @@ func alone(dir, source string) Spec {
 
 // foundAlone runs such a founder in this process.
 func foundAlone(dir, source string) *etcdserver.EtcdServer {
+	_, s := foundChild(dir, source)
+	return s
+}
+
+func foundChild(dir, source string) (*child, *etcdserver.EtcdServer) {
 	c := &child{Spec: alone(dir, source)}
 	c.conns = newConnTable(must(c.Identity()), c.Timeouts.Dial)
 	s := must(c.apply(must(c.copyLog(dir))))
 	check(c.prove(s))
-	return s
+	return c, s
 }
 
 func listing(s *etcdserver.EtcdServer) string {
@@ -108,7 +113,7 @@ func cutLog(t *testing.T) (dir, want string) {
 	s := foundAlone(running, "")
 	defer s.HardStop()
 	<-s.ReadyNotify()
-	g, clients, port := newGuard(s), Clients(s, quota), must(net.Listen("tcp", "127.0.0.1:0"))
+	g, clients, port := newGuard(s), Clients(s, fullQuota), must(net.Listen("tcp", "127.0.0.1:0"))
 	go clients.Serve(port) //nolint:errcheck // it ends with the test
 	defer clients.Stop()
 	cat := must(catalog.New(catalog.Config{Members: []catalog.Member{{Addr: port.Addr().String()}}}))

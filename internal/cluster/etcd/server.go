@@ -26,9 +26,7 @@ import (
 )
 
 const (
-	// etcd's own quota is off, because once reached it also refuses the commits that drop things.
-	quota = catalog.Quota
-	// history is how long old revisions stay readable.
+	// history is how long old revisions stay readable, if they have room.
 	history = 5 * time.Minute
 	// tick is the pace of a member's looks at itself, and the least of Raft's.
 	tick = 50 * time.Millisecond
@@ -57,7 +55,7 @@ func Settings(dir, name string, peers types.URLsMap, log *zap.Logger) config.Ser
 		TickMs:              uint(tick.Milliseconds()),
 		ElectionTicks:       electionTicks,
 		PreVote:             true,
-		QuotaBackendBytes:   -1,
+		QuotaBackendBytes:   -1, // once reached, etcd's own quota also refuses the commits that drop things
 		MaxTxnOps:           catalog.MaxOps + 16,
 		MaxRequestBytes:     2 * catalog.MaxBytes,
 		AutoCompactionMode:  embed.CompactorModePeriodic,
@@ -97,12 +95,16 @@ func NewServer(cfg config.ServerConfig) (*etcdserver.EtcdServer, error) {
 }
 
 // Clients returns the server for a member's clients. The catalog is full past quota bytes.
-func Clients(s *etcdserver.EtcdServer, quota int64, more ...grpc.ServerOption) *grpc.Server {
+func Clients(s *etcdserver.EtcdServer, quota func() int64, more ...grpc.ServerOption) *grpc.Server {
 	intercept := func(ctx context.Context, req any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
-		if len(metadata.ValueFromIncomingContext(ctx, catalog.GrowsHeader)) > 0 && s.Backend().SizeInUse() > quota {
+		if len(metadata.ValueFromIncomingContext(ctx, catalog.GrowsHeader)) > 0 && s.Backend().SizeInUse() > quota() {
 			return nil, rpctypes.ErrGRPCNoSpace
 		}
-		return answer(ctx, s, req, handle)
+		reply, err := answer(ctx, s, req, handle)
+		if status, ok := reply.(*pb.StatusResponse); ok && err == nil {
+			status.DbSizeQuota = quota()
+		}
+		return reply, err
 	}
 	return v3rpc.Server(s, nil, intercept, append(more, grpc.ChainStreamInterceptor(batchWatches(), newRenewer(s).intercept),
 		grpc.StaticStreamWindowSize(catalog.Window), grpc.StaticConnWindowSize(catalog.Window),

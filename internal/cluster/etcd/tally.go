@@ -38,15 +38,22 @@ func weight(key []byte, rev int64) uint64 {
 }
 
 // readTally returns the zero tally if the database has none, as those of release 0.3.0.dev0 and before do not.
-func readTally(tx backend.UnsafeReader) (t tally, err error) {
+func readTally(tx backend.UnsafeReader) (tally, error) {
 	_, stored := tx.UnsafeRange(schema.Meta, tallyKey, nil, 0)
 	if len(stored) == 0 {
+		return tally{}, nil
+	}
+	return decodeTally(stored[0])
+}
+
+func decodeTally(stored []byte) (t tally, err error) {
+	if stored == nil {
 		return t, nil
 	}
-	if !catalog.Intact(tallyKey, stored[0]) {
+	if !catalog.Intact(tallyKey, stored) {
 		return t, errs.Corrupt.Errorf("its tally is corrupt")
 	}
-	_, err = binary.Decode(stored[0], binary.LittleEndian, &t)
+	_, err = binary.Decode(stored, binary.LittleEndian, &t)
 	return t, err
 }
 

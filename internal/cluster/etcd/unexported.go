@@ -56,6 +56,15 @@ func timeSyncs(s *etcdserver.EtcdServer, times *lagTimes) {
 	*log = timedLog{*log, times}
 }
 
+// boundLog has a server that has yet to start cut its log by bytes.
+func boundLog(s *etcdserver.EtcdServer) *boundedLog {
+	log := field[storage.Storage](s, "r", "storage")
+	bounded := &boundedLog{Storage: *log, dir: s.Cfg.WALDir(), limit: mostLog}
+	*log, s.KV().(*checkedStore).applying = bounded, func() { bounded.steer(s) }
+	s.Cfg.MaxWALFiles = 0 // or etcd would delete them too, and end if one had gone
+	return bounded
+}
+
 // raftClock returns the source of a server's ticks.
 func raftClock(s *etcdserver.EtcdServer) *time.Ticker { return *field[*time.Ticker](s, "r", "ticker") }
 

@@ -65,7 +65,7 @@ func (s *Service) Submit(ctx context.Context, caller api.Caller, request api.Job
 		if earlier, err := s.resubmitted(ctx, caller, request, err); !errors.Is(err, errs.NotFound) {
 			return earlier, err
 		}
-		if !errors.Is(err, errs.Conflict) { // such as a drop of the input
+		if !errors.Is(err, errs.Conflict) && !errors.Is(err, plan.ErrChanged) { // such as a drop of the input
 			break
 		}
 	}

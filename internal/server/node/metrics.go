@@ -16,7 +16,6 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs/httperr"
 	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
-	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/trust"
 )
@@ -146,7 +145,7 @@ func (s *services) collectCluster(out emitter, v survey) {
 	out.gauge("jobs_running", "Jobs that have started and not ended.", float64(v.Queue.Running))
 	out.gauge("queue_oldest_wait_seconds", "How long the oldest queued job has waited.", v.Queue.OldestWait)
 	out.gauge("catalog_bytes", "The catalog's size.", float64(v.Catalog.Bytes))
-	out.gauge("catalog_limit_bytes", "The size at which the catalog refuses new work.", catalog.Quota)
+	out.gauge("catalog_limit_bytes", "The size at which the catalog refuses new work.", float64(v.Catalog.Limit))
 	out.gauge("catalog_leader", "The number of the node that leads the catalog.", float64(v.Catalog.Leader))
 	out.gauge("catalog_backup_timestamp_seconds", "When a backup of the catalog was last saved, or 0.", float64(max(0, v.Backup.Unix())))
 }
