@@ -6,8 +6,6 @@ import (
 	"io"
 	"iter"
 	"math/rand/v2"
-	"net/http"
-	"strconv"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -81,27 +79,6 @@ func (c *Client) read(ctx context.Context, path string, s Signal, box Box, dst [
 		})
 	}
 	return group.Wait()
-}
-
-// heldKey marks a context in which a version is held.
-type heldKey Ref
-
-// Hold keeps a version readable until release is called, even if it is dropped: the latest, if ref has no number. That
-// applies to reads made with the context that it returns. One Read needs no Hold.
-func (c *Client) Hold(ctx context.Context, ref Ref) (held context.Context, release func(), err error) {
-	release = func() {}
-	if ctx.Value(heldKey(ref)) != nil {
-		return ctx, release, nil
-	}
-	err = c.retry(ctx, reading, anyNode, func(node int) error {
-		reply, err := c.peers.Do(ctx, node, http.MethodGet, named("/v1/hold", ref.String()))
-		if err == nil {
-			release = func() { reply.Close() }
-			ref.Version, _ = strconv.ParseInt(reply.Header.Get("Chirpdb-Version"), 10, 64) // the node wrote it
-		}
-		return err
-	})
-	return context.WithValue(ctx, heldKey(ref), true), release, err
 }
 
 // stripes cuts a contiguous box along the stripes in which s is stored, into

@@ -14,7 +14,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 )
 
-// RemakeRequest returns the request that makes a result again, to be kept for as long. It refuses if describe shows that
+// RemakeRequest returns the request that makes a result again, with no expiry. It refuses if describe shows that
 // a source is no longer what it was made from, as when the result was loaded from another cluster's dump. It describes each source once, the input first.
 func (s *Signal) RemakeRequest(describe func(signal.Ref) (Signal, error)) (JobRequest, error) {
 	made := s.Made
@@ -22,7 +22,7 @@ func (s *Signal) RemakeRequest(describe func(signal.Ref) (Signal, error)) (JobRe
 		return JobRequest{}, errs.Invalid.Errorf("%s is a recording, which no job made: if rows are lost, %s", s.Ref(), Remedy(s.Ref(), false))
 	}
 	r, checksums := made.Request, map[signal.Ref]string{made.Input: made.InputChecksum}
-	r.Input, r.Into, r.Key, r.IfStale = made.Input.String(), s.Name, "", false
+	r.Input, r.Into, r.Key, r.IfStale, r.Keep = made.Input.String(), s.Name, "", false, 0
 	if made.Response.Name != "" {
 		checksums[made.Response] = made.ResponseChecksum
 	}
@@ -46,9 +46,6 @@ func (s *Signal) RemakeRequest(describe func(signal.Ref) (Signal, error)) (JobRe
 	r.Args = made.Args().ToFoldAgain(sources[made.Input].Meta, s.Meta)
 	if made.Response.Name != "" {
 		r.SetSecondInput(made.Response)
-	}
-	if !s.Expires.IsZero() {
-		r.Keep = s.Expires.Sub(s.Created).Seconds()
 	}
 	if made.Release == "" { // 0.2.0 kept the whole request, as it was sent
 		if r.Width, r.Placement, r.SecondCopy = 0, "", ""; 0 <= made.Result && made.Result < len(r.DMs) {

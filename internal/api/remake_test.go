@@ -22,7 +22,7 @@ func TestAResultIsRemadeOnlyAsItWasMade(t *testing.T) {
 	expect := func(dms ...float64) {
 		t.Helper()
 		r, err := s.RemakeRequest(describe)
-		if err != nil || !slices.Equal(r.DMs, dms) || r.Input != "raw@3" || r.Response != "h@1" || r.Into != "x" || r.Key != "" || r.Keep != 60 {
+		if err != nil || !slices.Equal(r.DMs, dms) || r.Input != "raw@3" || r.Response != "h@1" || r.Into != "x" || r.Key != "" || r.Keep != 0 {
 			t.Errorf("the request is %+v, %v", r, err)
 		}
 	}

@@ -33,7 +33,7 @@ func (s *services) publicRoutes() {
 	s.forUsers("GET /v1/weights", urgently(s.readWeights), boxParameters...)
 	s.forUsers("GET /v1/gaps", s.listGaps, append([]string{"skip", "apart", "alternate"}, boxParameters...)...)
 	s.forUsers("GET /v1/pulses", s.listPulses, "name", "skip")
-	s.forUsers("GET /v1/hold", s.holdSignal, "name")
+	s.forUsers("GET /v1/hold", s.holdSignal, "name", "held")
 	s.forUsers("POST /v1/undrop", s.once(s.undropSignal), "name", "into")
 	s.forUsers("POST /v1/accept-loss", s.acceptLoss, "name")
 	s.forUsers("POST /v1/join", s.once(withBody(s.store.Join)), body)

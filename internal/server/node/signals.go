@@ -130,7 +130,11 @@ func (s *services) acceptLoss(c *call) (any, error) {
 
 // holdSignal keeps a version readable until the caller hangs up. The reply's one byte never comes.
 func (s *services) holdSignal(c *call) (any, error) {
-	snapshot, err := s.store.OpenFor(c.ctx, c.caller, c.query.Get("name"))
+	open := s.store.OpenFor
+	if c.flag("held") {
+		open = s.store.OpenHeld
+	}
+	snapshot, err := open(c.ctx, c.caller, c.query.Get("name"))
 	if err != nil {
 		return nil, err
 	}

@@ -74,6 +74,7 @@ func (k *Keeper) WatchDisks(ctx context.Context) {
 // Run does the node's background work until ctx ends. That includes some more duties of its own, and of the janitor's while it is that.
 func (k *Keeper) Run(ctx context.Context, own, janitors Duties) {
 	s := k.versions
+	s.AwaitReaders()
 	var tasks sync.WaitGroup
 	tasks.Go(func() { k.WatchDisks(ctx) })
 	tasks.Go(func() { s.Files.Scrub(ctx, k.Recheck) })

@@ -155,8 +155,8 @@ func VersionsOf(handles ...Handle) (refs []signal.Ref) {
 	return slices.Compact(refs)
 }
 
-// pin pins all the versions that a snapshot reads, or none.
-func (r *Reader) pin(ctx context.Context, user string, snap *Snapshot) (unpin func(), err error) {
+// pinAll pins all the versions that a snapshot reads, or none.
+func (snap *Snapshot) pinAll(ctx context.Context, user string, pin pinner) (unpin func(), err error) {
 	refs := VersionsOf(snap.handle)
 	unpins := slices.Repeat([]func(){func() {}}, len(refs))
 	unpin = func() {
@@ -168,7 +168,7 @@ func (r *Reader) pin(ctx context.Context, user string, snap *Snapshot) (unpin fu
 		return unpin, snap.lacking
 	}
 	err = together(len(refs), func(i int) error {
-		one, err := r.versions.PinFor(ctx, user, refs[i])
+		one, err := pin(ctx, user, refs[i])
 		if err == nil {
 			unpins[i] = one
 		}

@@ -87,15 +87,27 @@ func (r *Reader) Open(ctx context.Context, ref string) (*Snapshot, error) {
 }
 
 // OpenFor is Open if the caller may read the version.
-func (r *Reader) OpenFor(ctx context.Context, caller api.Caller, ref string) (snap *Snapshot, err error) {
+func (r *Reader) OpenFor(ctx context.Context, caller api.Caller, ref string) (*Snapshot, error) {
+	return r.open(ctx, caller, func() (*Snapshot, error) { return r.Peek(ctx, ref) }, r.versions.PinFor)
+}
+
+// OpenHeld is OpenFor for a user who may have the version open on some node, and so may go on after a drop.
+func (r *Reader) OpenHeld(ctx context.Context, caller api.Caller, ref string) (*Snapshot, error) {
+	return r.open(ctx, caller, func() (*Snapshot, error) { return r.PeekHeld(ctx, caller.Name, ref) }, r.versions.PinAgain)
+}
+
+// pinner is one of version.Store's ways to pin a version for a user.
+type pinner func(ctx context.Context, user string, ref signal.Ref) (unpin func(), err error)
+
+func (r *Reader) open(ctx context.Context, caller api.Caller, peek func() (*Snapshot, error), pin pinner) (snap *Snapshot, err error) {
 	err = version.UntilSettled(ctx, func() error {
-		if snap, err = r.Peek(ctx, ref); err != nil {
+		if snap, err = peek(); err != nil {
 			return err
 		}
 		if err := r.versions.MayRead(ctx, caller, snap.Signal); err != nil {
 			return err
 		}
-		unpin, err := r.pin(ctx, caller.Name, snap)
+		unpin, err := snap.pinAll(ctx, caller.Name, pin)
 		snap.unpin = sync.OnceFunc(unpin)
 		return err
 	})

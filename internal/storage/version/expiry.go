@@ -8,6 +8,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
@@ -15,9 +16,29 @@ import (
 
 // A live version's record alone says when it expires. Its timer, under expiryPrefix, only has the janitor look.
 // Invariant: a live version that expires has a timer. One that has been put off may outlast the expiry.
+//
+// Invariant: a name's latest version expires last. So the name never comes to mean an earlier version of a
+// recording, which may be uncorrected, nor an earlier result whose own time is up.
 
-// longestPutOff bounds how long after its last need a version expires.
-const longestPutOff = time.Hour
+const (
+	// longestPutOff bounds how long after its last need a version expires.
+	longestPutOff = time.Hour
+	// readersPaces is how long readers have to renew their holds once a node serves again.
+	readersPaces = 5
+)
+
+// AwaitReaders has nothing expire for a little while. Call it when the node begins to serve, since a stop of the cluster ends every hold.
+func (s *Store) AwaitReaders() { s.serving.Store(new(monotonic.Now())) }
+
+func (s *Store) awaitsReaders() bool {
+	since := s.serving.Load()
+	return since != nil && time.Since(*since) < readersPaces*s.Pace
+}
+
+// isDue reports whether a live version's time is up.
+func (r *Record) isDue(now time.Time) bool {
+	return !r.Dropped && !r.Expires.IsZero() && !r.Expires.After(now)
+}
 
 // expireAt gives a live record an expiry, or with the zero time none, and returns the changes to its timer. Save the record with them.
 func (r *Record) expireAt(t time.Time) (ops []catalog.Op) {
@@ -47,6 +68,9 @@ func (s *Store) expiryAfter(ctx context.Context, keep time.Duration) (time.Time,
 
 // expire drops the version that a timer names, once two nodes' clocks agree that it is due, and nothing needs it.
 func (s *Store) expire(ctx context.Context, timer catalog.Entry) error {
+	if s.awaitsReaders() {
+		return nil
+	}
 	now, _, err := s.Clock.Bounds(ctx)
 	//guard:expire-two-clocks timer.Key >= timeKey(expiryPrefix, now)
 	if err != nil || timer.Key >= timeKey(expiryPrefix, now) {
@@ -67,42 +91,92 @@ func (s *Store) tryExpiry(ctx context.Context, timer catalog.Entry, now time.Tim
 	if v.Dropped || v.Expires.IsZero() || expiryKey(&v.Record) > timer.Key {
 		return s.Commit(ctx, []catalog.Cond{v.Same}, end)
 	}
-	h, err := s.Head(ctx, ref.Name)
-	if err != nil {
+	var with []catalog.Op
+	if timer.Key != expiryKey(&v.Record) { // which the drop deletes
+		with = append(with, end)
+	}
+	if dropped, err := s.dropDue(ctx, v, now, with); err != nil || dropped {
 		return err
 	}
-	needed, err := s.isNeeded(ctx, h, &v.Record)
-	if err != nil {
-		return err
+	// The record stays as it is, or a long move of the version would lose its race.
+	later := now.Add(min(max(now.Sub(v.Expires)/4, s.Pace), longestPutOff))
+	return s.Commit(ctx, []catalog.Cond{v.Same}, end, catalog.Put(RefKey(timeKey(expiryPrefix, later), ref), nil))
+}
+
+// dropDue drops a version whose time is up, with some other changes, unless it must wait. The latest first drops the earlier ones that are due.
+func (s *Store) dropDue(ctx context.Context, v *Version, now time.Time, with []catalog.Op) (dropped bool, _ error) {
+	for {
+		h, err := s.Head(ctx, v.Name)
+		if err != nil {
+			return false, err
+		}
+		needed, err := s.isNeeded(ctx, h, &v.Record, now)
+		//guard:expire-needed needed => needed && false
+		if err != nil || needed {
+			return false, err
+		}
+		var earlier *Record
+		if v.Version == h.Latest {
+			if earlier, err = s.previous(ctx, v.Ref()); err != nil {
+				return false, err
+			}
+		}
+		if earlier == nil || v.Ingest == nil && !earlier.isDue(now) {
+			return true, s.commitExpiry(ctx, h, v, with)
+		}
+		if gone, err := s.dropEarlier(ctx, earlier.Ref(), now); err != nil || !gone {
+			return false, err
+		}
 	}
-	//guard:expire-needed needed => needed && false
-	if needed { // the record stays as it is, or a long move of the version would lose its race
-		later := now.Add(min(max(now.Sub(v.Expires)/4, s.Pace), longestPutOff))
-		return s.Commit(ctx, []catalog.Cond{v.Same}, end, catalog.Put(RefKey(timeKey(expiryPrefix, later), ref), nil))
+}
+
+// dropEarlier is dropDue for a version that may not be due. Any timer that was put off for it ends by itself.
+func (s *Store) dropEarlier(ctx context.Context, ref signal.Ref, now time.Time) (gone bool, _ error) {
+	v, err := s.record(ctx, ref)
+	switch {
+	case errors.Is(err, errs.NotFound) || err == nil && v.Dropped:
+		return true, nil
+	//guard:expire-earlier-due !v.isDue(now)
+	case err != nil || !v.isDue(now):
+		return false, err
 	}
+	return s.dropDue(ctx, v, now, nil)
+}
+
+// commitExpiry drops a version, if its name's head is still h and nothing has opened it.
+func (s *Store) commitExpiry(ctx context.Context, h Head, v *Version, with []catalog.Op) error {
 	var drop smallDrop
 	//guard:expire-record v.Same
 	//guard:expire-unjoined h.Same
-	//guard:expire-unpinned catalog.Empty(pinsOf(ref))
-	drop.add([]catalog.Cond{v.Same, h.Same, catalog.Empty(pinsOf(ref))})
-	if timer.Key != expiryKey(&v.Record) { // which the drop deletes
-		drop.add(nil, end)
-	}
+	//guard:expire-unpinned catalog.Empty(pinsOf(v.Ref()))
+	drop.add([]catalog.Cond{v.Same, h.Same, catalog.Empty(pinsOf(v.Ref()))}, with...)
 	t := s.newDropping(api.Caller{Admin: true}, &drop)
-	if err := t.plan(ctx, []Doomed{{Ref: ref, expired: true}}); err != nil {
+	if err := t.plan(ctx, []Doomed{{Ref: v.Ref(), expired: true}}); err != nil {
 		return err
 	}
 	return drop.commit(ctx, s, t.refund())
 }
 
 // isNeeded reports whether a job, a reader or anyone's join reads a version. Its owner's join in the trash can as well read it there.
-func (s *Store) isNeeded(ctx context.Context, h Head, v *Record) (bool, error) {
-	pinned, err := s.Pinned(ctx, v.Ref())
-	joins, unread := s.joinsWhere(ctx, h, func(join *Record) bool { return !join.InTrash || join.Owner != v.Owner })
-	for member := range joins {
-		pinned = pinned || member.version == v.Version
+// So can an amendment that is to follow it there at once.
+func (s *Store) isNeeded(ctx context.Context, h Head, v *Record, now time.Time) (bool, error) {
+	if pinned, err := s.Pinned(ctx, v.Ref()); err != nil || pinned {
+		return pinned, err
 	}
-	return pinned, cmp.Or(err, unread)
+	var unread error
+	joins, err := s.joinsWhere(ctx, h, func(join *Record) bool {
+		if !join.IsAmendment() || join.Members[0].Ref != v.Ref() || !join.isDue(now) {
+			return !join.InTrash || join.Owner != v.Owner
+		}
+		needed, err := s.isNeeded(ctx, h, join, now) // no amendment reads another
+		unread = cmp.Or(unread, err)
+		return needed
+	})
+	needed := false
+	for member := range joins {
+		needed = needed || member.version == v.Version
+	}
+	return needed, cmp.Or(err, unread)
 }
 
 // ForgetExpiries has every live version kept until it is dropped, while guard holds.

@@ -40,6 +40,30 @@ func (s *Store) Pin(ctx context.Context, ref signal.Ref) (unpin func(), err erro
 
 // PinFor is Pin on a user's behalf.
 func (s *Store) PinFor(ctx context.Context, user string, ref signal.Ref) (unpin func(), err error) {
+	return s.pin(ctx, user, ref, func(holder string) error {
+		conds, put := Hold(holder, ref)
+		return s.Commit(ctx, conds, put.InSession())
+	})
+}
+
+// PinAgain is PinFor, but also takes a version that has been dropped while the user has it open on some node.
+func (s *Store) PinAgain(ctx context.Context, user string, ref signal.Ref) (unpin func(), err error) {
+	return s.pin(ctx, user, ref, func(holder string) error {
+		conds, put := Hold(holder, ref)
+		others, _, err := s.Catalog.List(ctx, pinsOf(ref)+user+" ", catalog.ListOptions{Limit: 1, KeysOnly: true})
+		if err != nil {
+			return err
+		}
+		if len(others) > 0 { // a version keeps its record for as long as it has a pin
+			//guard:pin-again-unbroken catalog.Exists(others[0].Key)
+			conds = []catalog.Cond{catalog.Exists(others[0].Key)}
+		}
+		return s.Commit(ctx, conds, put.InSession())
+	})
+}
+
+// pin counts a reader, and calls enter if the catalog lacks the key that it shares.
+func (s *Store) pin(ctx context.Context, user string, ref signal.Ref, enter func(holder string) error) (unpin func(), err error) {
 	s.pins.mu.Lock()
 	if s.pins.held == nil {
 		s.pins.held = map[pinned]*pin{}
@@ -59,8 +83,7 @@ func (s *Store) PinFor(ctx context.Context, user string, ref signal.Ref) (unpin 
 	// Even a shared key is looked up: it goes if the node loses its session.
 	e, err := s.Catalog.Get(ctx, pinsOf(ref)+p.holder)
 	if err == nil && e.Rev == 0 {
-		conds, put := Hold(p.holder, ref)
-		err = s.Commit(ctx, conds, put.InSession())
+		err = enter(p.holder)
 	}
 	if err != nil {
 		unpin()

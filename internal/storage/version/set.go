@@ -272,6 +272,9 @@ func (t *setting) changeRecords(ctx context.Context, owner string) error {
 	if err != nil {
 		return err
 	}
+	if len(moving) > 0 && !t.expires.IsZero() && !t.caller.Admin {
+		return errs.Denied.Errorf("only %s or an administrator may have %s expire once it is theirs: give it away without --keep", owner, t.ref.Name)
+	}
 	kept, err := t.toKeep()
 	if err != nil {
 		return err
@@ -281,7 +284,7 @@ func (t *setting) changeRecords(ctx context.Context, owner string) error {
 		expires := v.Expires
 		if kept[v] {
 			expires = t.expires
-		} else if moving[v] && v.Ingest != nil && !v.InTrash { // its new owner has not asked for that
+		} else if moving[v] && !v.InTrash { // its new owner has not asked for that
 			expires = time.Time{}
 		}
 		if !moving[v] && expires.Equal(v.Expires) {
@@ -348,7 +351,22 @@ func (t *setting) toKeep() (map[*Version]bool, error) {
 	if len(kept) == 0 {
 		return nil, errs.NotFound.Errorf("%s has been dropped, so it can't be kept: if `chirpdb list --trash` shows it, undrop it", t.request.Signal)
 	}
-	return kept, nil
+	return kept, t.checkLatestExpiresLast(kept)
+}
+
+// checkLatestExpiresLast refuses an expiry that could never come, since a recording's latest version waits for its earlier ones.
+func (t *setting) checkLatestExpiresLast(kept map[*Version]bool) error {
+	latest := slices.IndexFunc(t.versions, func(v *Version) bool { return v.Version == t.head.Latest && kept[v] && v.Ingest != nil })
+	if latest < 0 || t.expires.IsZero() {
+		return nil
+	}
+	for _, v := range t.versions[:latest] {
+		if !v.Dropped && !kept[v] && v.Expires.IsZero() {
+			return errs.Conflict.Errorf("%s would mean the earlier %s once %s had expired: name it without a version, so that all expire together, or drop one of the two",
+				v.Name, v.Ref(), t.versions[latest].Ref())
+		}
+	}
+	return nil
 }
 
 // toGive returns the versions that are yet to be given to a user, if the request names one and they may be.

@@ -79,6 +79,8 @@ type Store struct {
 	givingWay singleflight.Group
 	// mayBeClosed is set by whoever reads a record and finds catalog.ClosedKey.
 	mayBeClosed atomic.Bool
+	// serving is when AwaitReaders was called, on the monotonic clock.
+	serving atomic.Pointer[time.Time]
 	// lastSeen has names' latest numbers, as this node last saw them.
 	lastSeen *lru.Cache[string, int64]
 }

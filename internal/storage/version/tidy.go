@@ -33,7 +33,7 @@ func (s *Store) Tidy(ctx context.Context) error {
 		}))
 }
 
-// purge forgets a dropped version that nothing pins. No new pin can be taken.
+// purge forgets a dropped version that nothing pins. No new pin can then be taken.
 func (s *Store) purge(ctx context.Context, e catalog.Entry) error {
 	ref := RefIn(e.Key)
 	//guard:purge-skips-pinned err != nil || pinned

@@ -201,10 +201,10 @@ class Connections:
             _receive(reply, stream, memoryview(body), turn, check)
             return body
 
-    def hold(self, address: str, path: str) -> closing[socket.socket]:
+    def hold(self, address: str, path: str) -> socket.socket:
         """Begin a call that lasts until its connection is closed."""
         with self._request(address, "GET", path, (), keep=False) as (_, stream):
-            return closing(stream)
+            return stream
 
     @contextmanager
     def _request(

@@ -18,6 +18,7 @@ from typing import Any, BinaryIO, TypedDict
 
 from . import errors
 from .cluster import BRIEF, LASTING, READING, Cluster, with_query
+from .hold import holding
 from .pace import Pace
 from .parallel import Outcomes, Workers, in_parallel
 from .progress import Report
@@ -134,12 +135,7 @@ def dump(cluster: Cluster, info: dict[str, Any], file: File, report: Report) -> 
             _write(out, part.get()())
             report(end, info["bytes"])
 
-    hold = with_query("/v1/hold", {"name": ref})
-    with (
-        cluster.retry(READING, None, lambda address: cluster.connections.hold(address, hold)),
-        _writing(file) as out,
-        Workers(MOST_READS) as workers,
-    ):
+    with holding(cluster, ref), _writing(file) as out, Workers(MOST_READS) as workers:
         start = 0
         while start == 0 or start < info["bytes"]:
             page = cluster.call(

@@ -17,6 +17,7 @@ from numpy.typing import NDArray
 
 from .cluster import READING, Cluster, with_query
 from .connection import Check
+from .hold import holding
 from .pace import Pace
 from .parallel import in_parallel
 
@@ -64,8 +65,7 @@ class Read:
         if size <= MOST_PART:
             return self._fetch_all(size)
         # The hold keeps the version from a drop until the last part has come.
-        path = with_query("/v1/hold", {"name": self._ref})
-        with self._cluster.retry(READING, None, lambda address: self._cluster.connections.hold(address, path)):
+        with holding(self._cluster, self._ref):
             self._held = True
             return self._fetch_all(size)
 
