@@ -39,9 +39,14 @@ func (c *Client) Dump(ctx context.Context, name string, w io.Writer, progress Pr
 	if err != nil {
 		return Ref{}, err
 	}
-	ctx, release, err := c.Hold(ctx, info.Ref())
+	return info.Ref(), c.DumpMember(ctx, info.Ref(), info.Signal, w, progress)
+}
+
+// DumpMember is Dump for a version that a join reads, which may be in the trash. Any version counts as its own member.
+func (c *Client) DumpMember(ctx context.Context, join Ref, member Signal, w io.Writer, progress Progress) error {
+	ctx, release, err := c.Hold(ctx, join)
 	if err != nil {
-		return Ref{}, err
+		return err
 	}
 	defer release()
 
@@ -52,7 +57,7 @@ func (c *Client) Dump(ctx context.Context, name string, w io.Writer, progress Pr
 	group, ctx := errgroup.WithContext(ctx)
 	room, coming := semaphore.NewWeighted(dumpMemory), make(chan chan part, 2*parallelReads)
 	path := func(route string, from int64) string {
-		return fmt.Sprintf("%s&held=true&from=%d", named(route, info.Ref().String()), from)
+		return fmt.Sprintf("%s&held=true&from=%d", named(route, member.Ref().String()), from)
 	}
 	group.Go(func() error {
 		defer close(coming)
@@ -93,12 +98,12 @@ func (c *Client) Dump(ctx context.Context, name string, w io.Writer, progress Pr
 				broken = true
 				group.Go(func() error { return err })
 			}
-			progress.tell(p.end, info.Bytes)
+			progress.tell(p.end, member.Bytes)
 		}
 		p.buffer.Release()
 		room.Release(p.room)
 	}
-	return info.Ref(), group.Wait()
+	return group.Wait()
 }
 
 // fetchWhole returns a reply's body of about some size, which must be released.

@@ -2,14 +2,19 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
+	"os"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-ridge/chirpdb/client"
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/astro/dump"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 )
 
@@ -30,9 +35,13 @@ FILE may be a pipe or a device, and - is standard output. A file appears whole o
 A dump is not encrypted: whoever can read it has the samples.
 
 In FILE, {} stands for NAME@VERSION. Conditions such as --kind dump every version that they find, but for
-joins and open ingests. So this keeps a copy of all recordings, however often it is run:
+open ingests. For a join they dump its members, even those in the trash. So this keeps a copy of all
+recordings, however often it is run:
 
-  chirpdb dump --kind recording -o 'DIR/{}.dump' --if-stale`,
+  chirpdb dump --kind recording -o 'DIR/{}.dump' --if-stale
+
+A recording's dump with the highest number is then its latest version: one that has been undone gets .undone
+after its name. With --if-stale, each run rereads a share of the folder, and any file that has changed.`,
 		Args: func(_ *cobra.Command, names []string) error {
 			if finds := o.find.Prefix != "" || len(o.find.Query()) > 0; len(names) > 1 || finds == (len(names) == 1) {
 				return errs.Invalid.Errorf("give either one NAME, or conditions such as --kind or --prefix that find several")
@@ -42,7 +51,7 @@ joins and open ingests. So this keeps a copy of all recordings, however often it
 		RunE: connected(o.run),
 	}
 	outputFlag(cmd, &o.path, "the `file` to write, or - for standard output")
-	cmd.Flags().BoolVar(&o.ifStale, "if-stale", false, "leave alone a file that is a whole dump of its version, with its present embargoes")
+	cmd.Flags().BoolVar(&o.ifStale, "if-stale", false, "leave alone a file that is a sound dump of its version, with its present owner and embargoes")
 	cmd.Flags().Var((*nonEmpty)(&o.find.Prefix), "prefix", "only signals whose names start with this `text`")
 	whereFlags(cmd.Flags(), &o.find.Where)
 	root.AddCommand(cmd)
@@ -68,31 +77,80 @@ func (o *dumpOptions) run(ctx context.Context, c *client.Client, args []string) 
 	if len(args) == 0 {
 		return o.dumpAll(ctx, c)
 	}
-	info, err := c.Info(ctx, args[0])
+	info, err := c.InfoToRead(ctx, args[0])
 	if err != nil {
 		return err
 	}
-	done, err := o.dumpOne(ctx, c, &info.Signal)
+	done := dumped{Ref: info.Ref(), File: o.pathOf(info.Ref())}
+	if o.ifStale {
+		done.Current, err = holdsDump(done.File, &info.Signal, done.File != o.path, dump.Verify)
+	}
+	if err == nil && !done.Current {
+		err = done.write(ctx, c, info.Ref(), info.Signal)
+	}
 	if err != nil || isStdout(done.File) {
 		return err
 	}
 	return report(done, done.describe)
 }
 
-func (o *dumpOptions) dumpOne(ctx context.Context, c *client.Client, v *client.Signal) (done dumped, err error) {
-	done.Ref, done.File = v.Ref(), strings.ReplaceAll(o.path, api.InputName, v.Ref().String())
-	if o.ifStale {
-		if done.Current, err = holdsDump(done.File, v, done.File != o.path); done.Current || err != nil {
-			return done, err
-		}
-	}
-	err = writeOutput(done.File, 0o666, func(w io.Writer) error {
-		bar := newProgress("dump " + done.String())
+func (o *dumpOptions) pathOf(ref client.Ref) string {
+	return strings.ReplaceAll(o.path, api.InputName, ref.String())
+}
+
+// write dumps a version to d.File. listed is that version, or a join that reads it.
+func (d *dumped) write(ctx context.Context, c *client.Client, listed client.Ref, v client.Signal) error {
+	return writeOutput(d.File, 0o666, func(w io.Writer) error {
+		bar := newProgress("dump " + d.String())
 		defer bar.Close()
-		_, err := c.Dump(ctx, done.String(), io.MultiWriter(w, &done.Bytes), bar.Set)
-		return err
+		return c.DumpMember(ctx, listed, v, io.MultiWriter(w, &d.Bytes), bar.Set)
 	})
-	return done, err
+}
+
+// dumpCheck is dump.Skim or dump.Verify.
+type dumpCheck func(file io.ReaderAt, size int64) (*dump.Head, error)
+
+// checkFile makes a check of a plain file.
+func checkFile(path string, check dumpCheck) (*dump.Head, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	stat, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	return check(file, stat.Size())
+}
+
+// holdsDump reports whether a file passes a check as the dump of a version, and would load with the owner and the embargoes that it has now.
+// If the file is named for the version, it refuses to give up the dump of another, which may be that one's only copy.
+func holdsDump(path string, v *client.Signal, namedForIt bool, check dumpCheck) (bool, error) {
+	stat, err := os.Stat(path)
+	if isStdout(path) || err == nil && !stat.Mode().IsRegular() {
+		return false, errs.Invalid.Errorf("--if-stale must read what %s has, which is not a plain file: name one, or leave the option out", path)
+	} else if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	head, flaw := checkFile(path, check)
+	if flaw != nil && !errors.Is(flaw, errs.Invalid) {
+		return false, flaw
+	} else if head == nil {
+		return false, nil
+	}
+	had := &head.Signal
+	same := had.Ref() == v.Ref() && had.Checksum == v.Checksum && had.Created.Equal(v.Created)
+	if !same && namedForIt {
+		return false, errs.Exists.Errorf("%s is the dump of another version (%s, made at %s), and is kept: move it away, or use a folder for each cluster",
+			path, had.Ref(), timeText(had.Created))
+	}
+	if same && flaw != nil {
+		fmt.Fprintf(os.Stderr, "note: %s is damaged or cut short, and is written again\n", path)
+	}
+	return same && flaw == nil && had.Owner == v.Owner && slices.EqualFunc(had.Embargoes, v.Embargoes, func(a, b api.Embargo) bool {
+		return a.Owner == b.Owner && a.Project == b.Project && a.PublicFrom.Equal(b.PublicFrom.Time)
+	}), nil
 }
 
 // counter counts the bytes that are written to it.

@@ -30,6 +30,7 @@ func TestScripts(t *testing.T) {
 			env.Setenv("PATH", filepath.Dir(clustertest.Binary(t))+string(os.PathListSeparator)+env.Getenv("PATH"))
 			env.Setenv("CHIRPDB_CLUSTER", shared.Dir)
 			env.Setenv("XDG_STATE_HOME", filepath.Join(env.WorkDir, ".state"))
+			env.Setenv("XDG_CACHE_HOME", filepath.Join(env.WorkDir, ".cache"))
 			env.Defer(func() {
 				if own, err := config.Open(filepath.Join(env.WorkDir, "c")); err == nil && own.Local != nil {
 					_ = own.Stop(context.Background(), own.Nodes...)
