@@ -127,8 +127,13 @@ func (c *Client) drop(ctx context.Context, name string, purge bool) (Dropped, er
 // DropLabel removes the results that the user's jobs with a label have made, all or none, and returns them. It spares
 // those that were given away, received or loaded, and fails with ErrConflict while any of the jobs is unfinished.
 func (c *Client) DropLabel(ctx context.Context, label string) ([]Ref, error) {
-	reply, err := callAsOfNow[api.DroppedResults](ctx, c, remove("/v1/results").with("label", label))
+	reply, err := c.DropResults(ctx, label)
 	return reply.Dropped, err
+}
+
+// DropResults is DropLabel, but also returns the results that only lose the label, since a request with IfStale counts on them.
+func (c *Client) DropResults(ctx context.Context, label string) (DroppedResults, error) {
+	return callAsOfNow[DroppedResults](ctx, c, remove("/v1/results").with("label", label))
 }
 
 // newest returns the highest version that ref covers, outside the trash or in it, and the revision at which it last looked.

@@ -36,6 +36,7 @@ type (
 	Closed              = api.Closed
 	Distribution        = api.Distribution
 	Dropped             = api.Dropped
+	DroppedResults      = api.DroppedResults
 	ListRequest         = api.ListRequest
 	LoadOptions         = api.LoadOptions
 	Redistributed       = api.Redistributed

@@ -49,9 +49,14 @@ A job's result is deleted at once.`,
 }
 
 func dropLabel(ctx context.Context, c *client.Client, label string) error {
-	refs, err := c.DropLabel(ctx, label)
-	if err != nil || len(refs) == 0 {
+	done, err := c.DropResults(ctx, label)
+	if err != nil || len(done.Dropped)+len(done.Kept) == 0 {
 		return cmp.Or(err, errs.NotFound.Errorf("%s has no results of their own jobs with the label %q", c.User(), label))
 	}
-	return report(map[string]any{"dropped": refs}, func(w io.Writer) { fmt.Fprintf(w, "dropped %d results\n", len(refs)) })
+	return report(done, func(w io.Writer) {
+		fmt.Fprintf(w, "dropped %d results\n", len(done.Dropped))
+		for _, ref := range done.Kept {
+			fmt.Fprintf(w, "%s only loses the label, since another request counts on it\n", ref)
+		}
+	})
 }

@@ -10,7 +10,7 @@ import (
 
 func TestALabelsExportLeavesOutOnlyWhatWasReplacedAsStale(t *testing.T) {
 	const par = "PSRJ J0900-4500\nRAJ 09:00:30\nDECJ -45:00:30\nF0 640.1\nPEPOCH 59000\nDM 1.25\n"
-	edited := strings.Replace(par, "640.1", "640.2", 1)
+	edited, newDM := strings.Replace(par, "640.1", "640.2", 1), strings.Replace(par, "1.25", "1.5", 1)
 	for name, c := range map[string]struct {
 		change   func(*api.Provenance)
 		replaces bool
@@ -19,21 +19,32 @@ func TestALabelsExportLeavesOutOnlyWhatWasReplacedAsStale(t *testing.T) {
 		"an amended input":    {func(p *api.Provenance) { p.Input.Version++ }, true},
 		"more of an ingest":   {func(p *api.Provenance) { p.InputChecksum = "other" }, true},
 		"newer taps":          {func(p *api.Provenance) { p.Response.Version++ }, true},
+		"the ephemeris's DM":  {func(p *api.Provenance) { p.Request.Par, p.Request.DMs = newDM, []float64{1.5} }, true},
+		"a repeat":            {func(p *api.Provenance) { p.Request.IfStale = false }, true},
 		"without --if-stale":  {func(p *api.Provenance) { p.Request.Par, p.Request.IfStale = edited, false }, false},
 		"another stretch":     {func(p *api.Provenance) { p.Request.Par, p.Request.From = edited, "1" }, false},
 		"another input":       {func(p *api.Provenance) { p.Input.Name = "other" }, false},
 		"other taps":          {func(p *api.Provenance) { p.Response.Name = "other" }, false},
 		"another pulsar":      {func(p *api.Provenance) { p.Request.Par = strings.Replace(edited, "J0900", "J0901", 1) }, false},
 		"other options":       {func(p *api.Provenance) { p.Request.Bins = 64 }, false},
+		"another DM, later":   {func(p *api.Provenance) { p.Input.Version, p.Request.DMs = 3, []float64{7} }, false},
+		"an earlier input":    {func(p *api.Provenance) { p.Input.Version-- }, false},
+		"an earlier job":      {func(p *api.Provenance) { p.Request.Par, p.Job = edited, "0" }, false},
 	} {
-		first := api.Provenance{Input: client.Ref{Name: "scan", Version: 1}, Response: client.Ref{Name: "taps", Version: 1}}
-		first.Request.Par = par
+		first := api.Provenance{Job: "1", Input: client.Ref{Name: "scan", Version: 2}, Response: client.Ref{Name: "taps", Version: 1}}
+		first.Request.Op, first.Request.Par, first.Request.DMs = client.Filter, par, []float64{1.25}
 		second := first
-		second.Request.IfStale = true
+		second.Job, second.Request.IfStale = "2", true
 		c.change(&second)
-		kept := withoutReplaced([]client.Signal{{Name: "a", Version: 1, Made: &first}, {Name: "b", Version: 1, Made: &first}, {Name: "b", Version: 2, Made: &second}})
-		if replaced := len(kept) == 2; replaced != c.replaces || kept[0].Name != "a" || kept[len(kept)-1].Version != 2 {
-			t.Errorf("%s: %d of 3 results are kept", name, len(kept))
+		results := []client.Signal{{Name: "a", Version: 1, Made: &first}, {Name: "b", Version: 1, Made: &first}, {Name: "b", Version: 2, Made: &second}}
+		kept, replaced := withoutReplaced(results, func(client.Ref) string { return "scan@1:1" })
+		if len(replaced) == 1 != c.replaces || len(kept)+len(replaced) != 3 || kept[0].Name != "a" || kept[len(kept)-1].Version != 2 {
+			t.Errorf("%s: %d of 3 results are kept, and %v are replaced", name, len(kept), replaced)
+		}
+		for doubt, sourcesOf := range map[string]func(client.Ref) string{"namesakes": client.Ref.String, "unknown": func(client.Ref) string { return "" }} {
+			if kept, _ := withoutReplaced(results, sourcesOf); len(kept) != 3 {
+				t.Errorf("%s: %d of 3 results are kept, though their inputs are %s", name, len(kept), doubt)
+			}
 		}
 	}
 }

@@ -94,7 +94,7 @@ func (w Where) Compile() (func(*Signal) bool, error) {
 	}
 	add(w.Project, equals(func(s *Signal) string { return s.Project }))
 	add(w.Owner, equals(func(s *Signal) string { return s.Owner }))
-	add(w.Label, equals((*Signal).Label))
+	add(w.Label, func(label string) (condition, error) { return func(s *Signal) bool { return s.HasLabel(label) }, nil })
 	add(w.Kind, isKind)
 	add(cmp.Or(w.Near, w.Radius), func(string) (condition, error) { return isNear(w.Near, w.Radius) })
 	add(w.Since, func(text string) (condition, error) {
@@ -118,13 +118,21 @@ func (s *Signal) LabelUser(maker string) string {
 	return cmp.Or(s.LabelledBy, maker)
 }
 
-// Label returns that of the job which made the version, if any.
-func (s *Signal) Label() string {
-	if s.Made == nil {
-		return ""
+// AllLabels returns a version's Labels, or else that of the job which made it. It has at least one, which may be empty.
+func (s *Signal) AllLabels() []string {
+	if len(s.Labels) > 0 {
+		return s.Labels
+	} else if s.Made == nil {
+		return []string{""}
 	}
-	return s.Made.Request.Label
+	return []string{s.Made.Request.Label}
 }
+
+// Label returns the oldest of a version's labels.
+func (s *Signal) Label() string { return s.AllLabels()[0] }
+
+// HasLabel reports whether a label is among a version's.
+func (s *Signal) HasLabel(label string) bool { return slices.Contains(s.AllLabels(), label) }
 
 func hasHeader(entry string) (condition, error) {
 	const maxEntry = 1000

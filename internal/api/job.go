@@ -30,9 +30,11 @@ type JobRequest struct {
 	// Key makes a submission safe to repeat: one user's key names one job.
 	Key string `json:"key,omitempty" help:"submitting the same [key] twice makes one job"`
 	// IfStale takes the place of Key.
-	IfStale bool `json:"if_stale,omitempty" help:"submit only if no stored result has this version of the input and this request, and no such job is under way"`
+	IfStale bool `json:"if_stale,omitempty" help:"submit only if the latest result is not of this version of the input and this request, and no such job is under way"`
 	// Label names a set of one user's jobs, and stays with their results.
 	Label string `json:"label,omitempty" help:"a [name] by which to wait for, cancel and drop jobs together"`
+	// LabelMadeUp says that a set with IfStale was given no label. A result that is current then does not take it.
+	LabelMadeUp bool `json:"label_made_up,omitempty"`
 	// SecondCopy forces the result's second copy to be sent or computed. It is for benchmarks.
 	SecondCopy string `json:"second_copy,omitempty"`
 }

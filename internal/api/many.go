@@ -41,6 +41,7 @@ func together(requests []JobRequest) error {
 			}
 			inputOf[r.Into] = r.Input
 		}
+		r.LabelMadeUp = r.IfStale && r.Label == "" && r.Key == ""
 		if r.Label = cmp.Or(r.Label, r.Key, label); r.Key != "" {
 			r.Key = keyAmong(numbers, *r)
 		} else {

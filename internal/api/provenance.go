@@ -67,11 +67,6 @@ func (s *Signal) StoredBytes(b signal.Box) int64 {
 	return s.Form().StoredBytes(s.Meta, b)
 }
 
-// SameInputs also tells apart the beginnings of an open ingest, by their checksums.
-func (p *Provenance) SameInputs(q *Provenance) bool {
-	return p.Input == q.Input && p.InputChecksum == q.InputChecksum && p.Response == q.Response && p.ResponseChecksum == q.ResponseChecksum
-}
-
 // RecordingStart returns the start of the recording that a version is or was made from, if that was kept.
 func (s *Signal) RecordingStart() *signal.Time {
 	if s.Extracted != nil {

@@ -23,6 +23,7 @@ func (s *Signal) RemakeRequest(describe func(signal.Ref) (Signal, error)) (JobRe
 	}
 	r, checksums := made.Request, map[signal.Ref]string{made.Input: made.InputChecksum}
 	r.Input, r.Into, r.Key, r.IfStale, r.Keep = made.Input.String(), s.Name, "", false, 0
+	r.Label = s.Label()
 	if made.Response.Name != "" {
 		checksums[made.Response] = made.ResponseChecksum
 	}

@@ -51,6 +51,9 @@ type Signal struct {
 	RunBy string `json:"run_by,omitempty"`
 	// LabelledBy is the administrator whose label such a result has. It is empty if the label is its maker's, as one that a remake kept is.
 	LabelledBy string `json:"labelled_by,omitempty"`
+	// Labels is nil unless a request with IfStale and another label has found the result current. It then has all its labels, from
+	// the oldest. An empty one stands for its job's having had none.
+	Labels []string `json:"labels,omitempty"`
 	// Extracted is nil unless the samples were copied from a stretch of another recording.
 	Extracted *Extraction `json:"extracted,omitempty"`
 	// Seal is nil unless its rows are in stripes.
@@ -166,6 +169,8 @@ type Dropped struct {
 // DroppedResults lists the results that went with a label.
 type DroppedResults struct {
 	Dropped []signal.Ref `json:"dropped"`
+	// Kept has those that only lost the label, since they have another, or were made with none.
+	Kept []signal.Ref `json:"kept,omitempty"`
 }
 
 // RedistributeRequest moves a version's rows. Without Mirrors, the kind of

@@ -70,11 +70,11 @@ func withoutComments(par string) (lines []string) {
 	return lines
 }
 
-// Revises reports whether two par files are different ephemerides of one pulsar.
-func Revises(a, b string) bool {
+// OnePulsar reports whether two par files are the same, or are ephemerides that give a pulsar the same name.
+func OnePulsar(a, b string) bool {
 	e, errA := ParseEphemeris(a)
 	f, errB := ParseEphemeris(b)
-	return errA == nil && errB == nil && e.Pulsar() == f.Pulsar() && !SameEphemeris(a, b)
+	return a == b || errA == nil && errB == nil && e.Pulsar() == f.Pulsar()
 }
 
 // RM returns the rotation measure, or 0.

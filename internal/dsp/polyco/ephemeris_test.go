@@ -16,12 +16,12 @@ func TestWhichEditsMakeAnotherEphemeris(t *testing.T) {
 			strings.Replace(par, "DM 1.25", "DM 1.25\nRM 3", 1):          false,
 			strings.Replace(par, "DM 1.25", "DM 1.25\nNOT_OF_PINT 2", 1): false,
 		} {
-			if SameEphemeris(par, edited) != same || Revises(edited, par) == same {
+			if SameEphemeris(par, edited) != same || !OnePulsar(edited, par) {
 				t.Errorf("want the same to be %t of\n%s\nand\n%s", same, par, edited)
 			}
 		}
 	}
-	if Revises(strings.Replace(known, "J0900-4500", "J0900-4500B", 1), known) || Revises("", known) {
+	if OnePulsar(strings.Replace(known, "J0900-4500", "J0900-4500B", 1), known) || OnePulsar("", known) {
 		t.Error("another pulsar's ephemeris, or none, is taken for a revision")
 	}
 }

@@ -47,6 +47,10 @@ func (d *driver) commit(ctx context.Context, gather gatherer) error {
 	ids := make([]string, len(results))
 	for i := range results {
 		results[i].ID = &ids[i]
+		if r.Request.IfStale {
+			name, made := results[i].Name, results[i].Made
+			results[i].CheckName = func(ctx context.Context) error { return d.checkNotOvertaken(ctx, r, name, &made) }
+		}
 	}
 	var hasTimeline bool
 	//guard:job-commit-record r.unchanged()

@@ -3,11 +3,18 @@ package service
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
@@ -15,6 +22,8 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
+	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
 // ifStale is a short job on "raw".
@@ -162,13 +171,16 @@ func TestIfStaleAwaitsAJobUnderWayAndRepeatsOneThatEndedBadly(t *testing.T) {
 	})
 }
 
-// overtaken runs a rival just before a submission's first commit of a job.
-type overtaken struct{ rival func() }
+// overtaken runs a rival just before each of a submission's commits that writes under a prefix.
+type overtaken struct {
+	prefix string
+	rival  func()
+}
 
 func (overtaken) Get([]string) {}
 
 func (o overtaken) Commit(ops []catalog.Op) func(error) {
-	if slices.ContainsFunc(ops, func(op catalog.Op) bool { return strings.HasPrefix(op.Key(), activePrefix) }) {
+	if slices.ContainsFunc(ops, func(op catalog.Op) bool { return strings.HasPrefix(op.Key(), o.prefix) }) {
 		o.rival()
 	}
 	return func(error) {}
@@ -182,7 +194,7 @@ func TestTwoRequestsIfStaleAtOnceMakeOneJob(t *testing.T) {
 			request := c.ifStale()
 			request.Into = into
 			var rival api.Job
-			ctx := catalog.WithTracer(t.Context(), overtaken{sync.OnceFunc(func() {
+			ctx := catalog.WithTracer(t.Context(), overtaken{activePrefix, sync.OnceFunc(func() {
 				if rival = c.submit(request); finishes {
 					c.wait(0, rival.ID)
 				}
@@ -229,6 +241,176 @@ func TestIfStaleTellsNothingOfOthersResults(t *testing.T) {
 		defer release()
 		if his, err := c.nodes[1].Submit(ctx, bob, request); err != nil || his.ID == hers.ID {
 			t.Errorf("bob got job %s, and alice's is %s: %v", his.ID, hers.ID, err)
+		}
+	})
+}
+
+func TestIfStaleMakesAgainWhatAnUndoneOptionDisplaced(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		c := newCluster(t, 2, 1<<30)
+		right, slip, byHand := c.ifStale(), c.ifStale(), c.ifStale()
+		slip.DMs, byHand.Duration, byHand.IfStale = []float64{11}, 0, false
+		c.expectStale(right, "out@1")
+		c.expectStale(slip, "out@2")
+		c.expectStale(right, "out@3")
+		c.run(byHand)
+		c.expectStale(right, "out@5")
+	})
+}
+
+func TestACurrentResultLastsAsLongAsWasAskedAndCanBeRead(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		c := newCluster(t, 2, 1<<30)
+		ctx, store, request := t.Context(), c.nodes[0].Store, c.ifStale()
+		for _, step := range []struct{ keep, lasts time.Duration }{{time.Hour, time.Hour}, {time.Minute, time.Hour}, {3 * time.Hour, 3 * time.Hour}, {0, 0}, {time.Minute, 0}} {
+			request.Keep = step.keep.Seconds()
+			if job := c.submit(request); job.IsOwn() {
+				c.must(c.wait(0, job.ID).Err())
+			}
+			v, err := store.Resolve(ctx, "out")
+			c.must(err)
+			if left := time.Until(v.Expires); v.Version != 1 || v.Expires.IsZero() != (step.lasts == 0) || step.lasts != 0 && (left-step.lasts).Abs() > 10*time.Minute {
+				t.Fatalf("after a request to keep it for %v, %s expires at %v", step.keep, v.Ref(), v.Expires)
+			}
+		}
+		c.loseRows("out")
+		c.expectStale(request, "out@2")
+	})
+}
+
+//proves:retain-record
+func TestAResultThatGoesWhileItIsFoundCurrentIsMadeAgain(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		c := newCluster(t, 2, 1<<30)
+		request := c.ifStale()
+		c.expectStale(request, "out@1")
+		request.Label = "other"
+		drop := sync.OnceFunc(func() { _, err := c.nodes[0].Store.Drop(t.Context(), alice, "out", 0); c.must(err) })
+		job, err := c.nodes[1].Submit(catalog.WithTracer(t.Context(), overtaken{version.RecordPrefix, drop}), alice, request)
+		if c.must(err); !job.IsOwn() {
+			t.Fatalf("%s@%d stands for the request", job.Signal, job.Version)
+		}
+	})
+}
+
+func TestIfStaleMakesAgainWhatALaterDefinitionCorrected(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		c := newCluster(t, 2, 1<<30)
+		search := c.searchRequest()
+		search.IfStale, search.Into, search.Duration, search.Definition = true, "found", 0.03, 5
+		c.expectStale(search, "found@1")
+		search.Definition = 0
+		c.expectStale(search, "found@2")
+	})
+}
+
+func TestIfStaleAtOnceForOneNameAndInputAllGetThrough(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		c := newCluster(t, 2, 1<<30)
+		request, rivals := c.ifStale(), 0
+		ctx := catalog.WithTracer(t.Context(), overtaken{activePrefix, func() {
+			if rivals++; rivals <= 2*maxRaces {
+				rival := request
+				rival.From = fmt.Sprint(0.001 * float64(rivals))
+				c.submit(rival)
+			}
+		}})
+		job, err := c.nodes[1].Submit(ctx, alice, request)
+		c.must(err)
+		c.must(c.wait(0, job.ID).Err())
+	})
+}
+
+// loseRows removes both copies of a piece of a name's latest version.
+func (c *testCluster) loseRows(name string) {
+	snap, err := c.nodes[0].Store.Peek(c.t.Context(), name)
+	c.must(err)
+	for p, err := range snap.Pieces(c.t.Context(), 0, 1) {
+		c.must(err)
+		for _, file := range p.Copies {
+			c.must(os.Remove(c.pathOf(file)))
+		}
+	}
+}
+
+// stall submits a job on one node, whose tasks wait until it is released.
+func (c *testCluster) stall(request api.JobRequest) (job api.Job, release func()) {
+	reached, released := make(chan struct{}), make(chan struct{})
+	var stalled atomic.Pointer[string]
+	c.on("/run", func(_ int, w http.ResponseWriter, r *http.Request, next http.Handler) {
+		body, _ := io.ReadAll(r.Body)
+		var order worker.Order
+		_ = json.Unmarshal(body, &order)
+		if stalled.CompareAndSwap(nil, &order.Run.Job) {
+			close(reached)
+		}
+		if *stalled.Load() == order.Run.Job {
+			select {
+			case <-released:
+			case <-r.Context().Done():
+			}
+		}
+		r.Body = io.NopCloser(bytes.NewReader(body))
+		next.ServeHTTP(w, r)
+	})
+	job = c.submit(request)
+	<-reached
+	return job, func() { close(released) }
+}
+
+func TestAnEarlierJobThatEndsLastTakesNoCurrentResultsPlace(t *testing.T) {
+	for name, test := range map[string]struct {
+		// between comes after the slow job's submission.
+		between func(c *testCluster, slow *api.JobRequest)
+		stored  bool
+	}{
+		"an amendment": {between: func(c *testCluster, _ *api.JobRequest) {
+			_, err := c.nodes[0].Store.Amend(c.t.Context(), alice, api.AmendRequest{Signal: "raw", BWMHz: -16})
+			c.must(err)
+		}},
+		"an option that is changed back": {between: func(_ *testCluster, slow *api.JobRequest) { slow.DMs = []float64{9} }},
+		"another night's scan of that name": {stored: true, between: func(c *testCluster, _ *api.JobRequest) {
+			_, err := c.nodes[0].Store.Purge(c.t.Context(), alice, "raw", 0)
+			c.must(err)
+			c.record("raw")
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			memnet.Test(t, func(t *testing.T) {
+				c := newCluster(t, 3, 1<<30)
+				request := c.ifStale()
+				request.Width, request.DMs = 1, []float64{9}
+				c.expectStale(request, "out@1")
+				request.DMs = []float64{10}
+				slow, release := c.stall(request)
+				test.between(c, &request)
+				c.expectStale(request, "out@2")
+				release()
+				err := c.wait(0, slow.ID).Err()
+				if test.stored {
+					c.must(err)
+					return
+				} else if !errors.Is(err, errs.Exists) {
+					t.Errorf("the slow job gave %v", err)
+				}
+				c.expectCurrent(request, "out@2")
+			})
+		})
+	}
+}
+
+func TestAResultOfRulesThatNoDefinitionHasIsNeitherCurrentNorRemade(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		c := newCluster(t, 2, 1<<30)
+		input, err := c.nodes[0].Store.Peek(t.Context(), "raw")
+		c.must(err)
+		for release, differs := range map[string]bool{"0.4.0": true, "0.5.0": false} {
+			made := &api.Provenance{Release: release, Input: input.Ref()}
+			made.Request.Op, made.Request.Definition, made.Request.ZapTime = recipe.Filter, 5, "0:0.001"
+			refusal := c.nodes[0].checkRulesKept(t.Context(), &api.Signal{Name: "old", Version: 1, Made: made})
+			if isOutdated(made.Request, made, input) != differs || errors.Is(refusal, errs.Conflict) != differs {
+				t.Errorf("a result of %s is refused with %v", release, refusal)
+			}
 		}
 	})
 }

@@ -60,6 +60,8 @@ type record struct {
 	Delays *recipe.Delays `json:"delays,omitempty"`
 	// InOrderGiven says that Results follow the request. Those of a job from before 0.4.0.dev1 follow the recipe.
 	InOrderGiven bool `json:"in_order_given,omitempty"`
+	// Preceded has the highest version that each result's name had been given, if the job was submitted with IfStale.
+	Preceded map[string]int64 `json:"preceded,omitempty"`
 	// Cut is flow.CutOf the program that was planned. Only nodes that build the same one drive it or work on it.
 	Cut uint64 `json:"cut,omitempty"`
 

@@ -41,6 +41,9 @@ func (s *Service) awaitPlanning(ctx context.Context, args recipe.Args, input sig
 
 // RemakeRequest is the result's own. That works the job out again, and so waits for a turn to plan it.
 func (s *Service) RemakeRequest(ctx context.Context, result *api.Signal, describe func(signal.Ref) (api.Signal, error)) (api.JobRequest, error) {
+	if err := s.checkRulesKept(ctx, result); err != nil {
+		return api.JobRequest{}, err
+	}
 	planned := func() {}
 	defer func() { planned() }()
 	return result.RemakeRequest(func(source signal.Ref) (api.Signal, error) {

@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"strings"
+	"time"
 	"unicode"
 
 	"golang.org/x/sync/errgroup"
@@ -14,6 +16,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/user"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
@@ -48,7 +51,7 @@ func (s *Service) Submit(ctx context.Context, caller api.Caller, request api.Job
 	if request.Key, err = s.presentKey(ctx, caller, request); err != nil {
 		return api.Job{}, err
 	}
-	for range maxRaces {
+	for races, lostTurns := 0, 0; races < maxRaces; {
 		var d *draft
 		if d, err = s.draft(ctx, caller, request, toQueue); err == nil {
 			if d.standIn != nil {
@@ -68,6 +71,12 @@ func (s *Service) Submit(ctx context.Context, caller api.Caller, request api.Job
 		if !errors.Is(err, errs.Conflict) && !errors.Is(err, plan.ErrChanged) { // such as a drop of the input
 			break
 		}
+		if d == nil || !s.lostTurn(ctx, d) {
+			races++
+			continue
+		}
+		lostTurns++ // to a rival that has got through, so any number of those do in the end
+		sleep.For(ctx, rand.N(time.Millisecond<<min(lostTurns, 8)))
 	}
 	return api.Job{}, err
 }

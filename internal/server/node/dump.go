@@ -44,6 +44,7 @@ func headOf(snapshot *read.Snapshot, cluster string) (dump.Head, error) {
 	head.Signal.Seal = nil                             // which says only how this cluster keeps it now
 	head.Signal.Bins = max(0, head.Signal.Bins)        // earlier releases took any number
 	head.Signal.RunBy, head.Signal.LabelledBy = "", "" // no load keeps them, and earlier releases would refuse them
+	head.Signal.Labels = nil                           // likewise
 	head.Signal.Members = nil                          // an amendment's dump has the rows themselves
 	if in := snapshot.Ingest; in != nil {
 		head.Recording = &dump.Recording{Source: in.Source, Scan: in.Scan, Base: in.Base, Blocks: in.Blocks, Total: in.Total, BatchSamples: in.BatchSamples}

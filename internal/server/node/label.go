@@ -13,6 +13,7 @@ import (
 )
 
 // dropResults removes what the caller's jobs with a label have made, as far as that has not changed hands.
+// A result that has other labels only loses this one.
 func (s *services) dropResults(c *call) (any, error) {
 	label := c.query.Get("label")
 	if label == "" {
@@ -30,15 +31,19 @@ func (s *services) dropResults(c *call) (any, error) {
 	} else if len(active) > 0 {
 		return nil, errs.Conflict.Errorf("%d jobs with this label have not ended, so nothing is dropped: see `chirpdb jobs --label %s`, with --wait or --cancel", len(active), label)
 	}
-	refs, err := s.resultsOf(seen, c, label)
+	reply, err := s.resultsOf(seen, c, label)
 	if err != nil {
 		return nil, err
 	}
-	doomed := make([]version.Doomed, len(refs))
-	for i, ref := range refs {
+	for _, ref := range reply.Kept {
+		if err := s.store.Unlabel(c.ctx, c.caller, ref, label, catalog.ReadsAt(seen)); err != nil {
+			return nil, err
+		}
+	}
+	doomed := make([]version.Doomed, len(reply.Dropped))
+	for i, ref := range reply.Dropped {
 		doomed[i] = version.Doomed{Ref: ref, Seen: catalog.ReadsAt(seen)}
 	}
-	reply := api.DroppedResults{Dropped: refs}
 	outcome, err := s.store.Catalog.LongOutcome(c.ctx, reply)
 	if err != nil {
 		return nil, err
@@ -46,25 +51,31 @@ func (s *services) dropResults(c *call) (any, error) {
 	return reply, s.store.DropTogether(c.ctx, c.caller, doomed, outcome...)
 }
 
-func (s *services) resultsOf(ctx context.Context, c *call, label string) ([]signal.Ref, error) {
-	refs, user := []signal.Ref{}, c.caller.Name
+// resultsOf returns what is to become of the caller's results with a label.
+func (s *services) resultsOf(ctx context.Context, c *call, label string) (api.DroppedResults, error) {
+	results, user := api.DroppedResults{Dropped: []signal.Ref{}}, c.caller.Name
 	for request := (api.ListRequest{Versions: true}); ; {
 		page, err := s.store.List(ctx, request)
 		if err != nil {
-			return nil, err
+			return results, err
 		}
 		for _, sig := range page.Signals {
-			if sig.Label() != label || sig.Owner != user && (sig.LabelledBy != user || !c.caller.Admin) {
+			if !sig.HasLabel(label) || sig.Owner != user && (sig.LabelledBy != user || !c.caller.Admin) {
 				continue
 			}
-			if maker, err := s.makerOf(ctx, sig); err != nil {
-				return nil, err
-			} else if sig.LabelUser(maker) == user {
-				refs = append(refs, sig.Ref())
+			maker, err := s.makerOf(ctx, sig)
+			switch {
+			case err != nil:
+				return results, err
+			case sig.LabelUser(maker) != user:
+			case len(sig.AllLabels()) > 1:
+				results.Kept = append(results.Kept, sig.Ref())
+			default:
+				results.Dropped = append(results.Dropped, sig.Ref())
 			}
 		}
 		if request.After = page.Next; page.Next == "" {
-			return refs, nil
+			return results, nil
 		}
 	}
 }

@@ -3,6 +3,7 @@ package sql
 import (
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
@@ -22,6 +23,7 @@ func observationColumns() columns[api.Signal] {
 		float("mjd", func(s s) float64 { day, seconds := s.Start.MJD(); return float64(day) + seconds/86400 }),
 		boolean("recording", func(s s) bool { return s.Made == nil }),
 		text("label", func(s s) string { return s.Label() }),
+		text("other_labels", func(s s) string { return strings.Join(s.AllLabels()[1:], "\n") }),
 	)
 }
 

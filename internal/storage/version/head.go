@@ -43,6 +43,22 @@ func (s *Store) Head(ctx context.Context, name string) (Head, error) {
 	return decodeHead(entries[0], entries[1])
 }
 
+// LastNumbers returns the highest version that each of some names has been given. It leaves out those that have had none.
+func (s *Store) LastNumbers(ctx context.Context, names []string) (map[string]int64, error) {
+	keys, last := make([]string, len(names)), map[string]int64{}
+	for i, name := range names {
+		keys[i] = headPrefix + name
+	}
+	entries, err := s.getMany(ctx, keys...)
+	for i := 0; i < len(entries) && err == nil; i++ {
+		var h Head
+		if err = entries[i].Decode(&h); h.Last != 0 {
+			last[names[i]] = h.Last
+		}
+	}
+	return last, err
+}
+
 func headKeys(name string) []string { return []string{headPrefix + name, catalog.RestoredKey} }
 
 func decodeHead(e, restored catalog.Entry) (Head, error) {

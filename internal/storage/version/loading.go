@@ -178,6 +178,7 @@ func (s *Store) prepareLoad(ctx context.Context, l *Loading) (*Record, []catalog
 		return nil, nil, nil, err
 	}
 	v.Version, v.Holding, v.Maker, v.RunBy, v.LabelledBy = h.Latest, HoldingID{Owner: l.Writer}, "", "", ""
+	v.Labels = nil
 	conds, ops, err := s.bindDumped(ctx, &v, h.ID)
 	if err != nil {
 		return nil, nil, nil, err

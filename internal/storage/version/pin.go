@@ -3,6 +3,7 @@ package version
 import (
 	"context"
 	"crypto/rand"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -101,17 +102,18 @@ func (s *Store) PinnedFor(ctx context.Context, user string, ref signal.Ref) (boo
 	return s.anyPin(ctx, pinsOf(ref)+user+" ")
 }
 
-// Holders lists those that Hold a version, other than readers.
-func (s *Store) Holders(ctx context.Context, ref signal.Ref) (holders []string, _ error) {
-	for pin, err := range s.Catalog.All(ctx, pinsOf(ref), catalog.ListOptions{KeysOnly: true}) {
+// Holders lists, in order and once each, those that Hold any version of a name, other than readers.
+func (s *Store) Holders(ctx context.Context, name string) (holders []string, _ error) {
+	for pin, err := range s.Catalog.All(ctx, pinPrefix+name+" ", catalog.ListOptions{KeysOnly: true}) {
 		if err != nil {
 			return nil, err
 		}
-		if holder := strings.TrimPrefix(pin.Key, pinsOf(ref)); !strings.Contains(holder, " ") {
+		if _, holder, _ := strings.Cut(strings.TrimPrefix(pin.Key, pinPrefix), "/"); !strings.Contains(holder, " ") {
 			holders = append(holders, holder)
 		}
 	}
-	return holders, nil
+	slices.Sort(holders)
+	return slices.Compact(holders), nil
 }
 
 func (s *Store) anyPin(ctx context.Context, prefix string) (bool, error) {

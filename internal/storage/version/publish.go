@@ -39,6 +39,8 @@ type Result struct {
 	Embargoes []api.Embargo
 	// ID, unless it is nil, is given that of the result's signal before each try of the commit.
 	ID *string
+	// CheckName, unless it is nil, may refuse a name that has versions. None is added or dropped between that and the commit.
+	CheckName func(context.Context) error
 
 	trimmed bool // some saved pieces have been written anew
 }
@@ -162,6 +164,9 @@ func (s *Store) Publish(ctx context.Context, owner string, results []Result, con
 				}
 				var check errgroup.Group // reads the catalog while the manifest is written
 				check.Go(func() error { return s.takesResult(each, results[i].Caller, h) })
+				if results[i].CheckName != nil && h.Latest != 0 {
+					check.Go(func() error { return results[i].CheckName(each) })
+				}
 				var v *Record
 				v, changes[i], err = s.prepare(each, HoldingID{Owner: id, Index: i}, &results[i], h, groups, audited)
 				err = cmp.Or(check.Wait(), err)

@@ -119,6 +119,8 @@ def submit_all(
     jobs.refused = refused
     unfinished: deque[Job] = deque()
     keyed = [r | {"label": jobs.label, "key": r.get("key") and f"{r['key']}/{r['input']}"} for r in requests]
+    if shared.get("if_stale") and not shared.get("label") and not shared.get("key"):
+        keyed = [request | {"label_made_up": True} for request in keyed]
     try:
         for done, request in enumerate(prepare(keyed)):
             report(done, len(requests))

@@ -1,0 +1,118 @@
+package service
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
+)
+
+// Jobs end in any order. Of two with IfStale whose results have one slot, the one that was submitted later must end up on top.
+// So the earlier fails if it ends second, and a request makes its own job while an earlier one would displace what is stored.
+
+// underWay returns the user's unfinished job that will make the wanted results, if there is one and no later job will displace them.
+// displaced says that some job will take the place of a stored one.
+func (s *Service) underWay(ctx context.Context, w *wanted) (standIn *api.Job, displaced bool, _ error) {
+	holders, err := s.Store.Holders(ctx, w.Refs[0].Name) // in order of submission
+	if err != nil {
+		return nil, false, err
+	}
+	for _, id := range holders {
+		other, err := s.active(ctx, id)
+		if errors.Is(err, errs.NotFound) {
+			continue
+		} else if err != nil {
+			return nil, false, err
+		}
+		same, err := s.willMake(ctx, other, w)
+		switch {
+		case errors.Is(err, errOvertaken):
+		case err != nil:
+			return nil, false, err
+		case same && w.isServedBy(other.Request):
+			other.UnderWay, standIn = true, &other.Job
+		case !same && other.Request.IfStale && w.isDisplacedBy(other):
+			standIn, displaced = nil, true
+		}
+	}
+	return standIn, displaced, nil
+}
+
+// willMake reports whether a job is the user's, and makes just the wanted results. It returns errOvertaken if that job will fail instead.
+func (s *Service) willMake(ctx context.Context, other *record, w *wanted) (bool, error) {
+	sameName := func(a, b api.JobResult) bool { return a.Signal == b.Signal }
+	if other.User != w.User || !slices.Equal(other.Refs, w.Refs) || other.InputSamples != w.InputSamples || !slices.EqualFunc(other.Results, w.Results, sameName) {
+		return false, nil
+	}
+	problem, err := worker.NewProblem(ctx, other.args(), w.problem.Inputs)
+	if err != nil {
+		return false, err
+	}
+	for i, result := range other.results(problem) {
+		same, err := w.madeBy(ctx, i, &result.Made)
+		if err == nil && same && other.Request.IfStale {
+			err = s.checkNotOvertaken(ctx, other, result.Name, &result.Made)
+		}
+		if err != nil || !same {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// isServedBy reports whether another request's results will have the wanted label, and last as long.
+func (w *wanted) isServedBy(other api.JobRequest) bool {
+	lasts := other.Keep == 0 || w.Request.Keep != 0 && other.Keep >= w.Request.Keep
+	return lasts && (w.label() == "" || w.label() == other.Label)
+}
+
+// isDisplacedBy reports whether a job will put a result in the slot of a wanted one.
+func (w *wanted) isDisplacedBy(other *record) bool {
+	if len(other.Refs) == 0 {
+		return false
+	}
+	made, names := &api.Provenance{Request: other.Request, Input: other.Refs[0]}, map[string]bool{}
+	if len(other.Refs) > 1 {
+		made.Response = other.Refs[1]
+	}
+	for _, result := range other.Results {
+		names[result.Signal] = true
+	}
+	for i, result := range w.made {
+		if names[result.Name] && w.sharesSlot(i, made) {
+			return true
+		}
+	}
+	return false
+}
+
+// errOvertaken is in the chain of the error of a job whose result is no longer wanted.
+var errOvertaken = errors.New("its result is out of date, and is not stored")
+
+// checkNotOvertaken refuses a job's result if a later request with IfStale has put another in its slot.
+// It refuses none whose input has been dropped, since that could not be made again.
+func (s *Service) checkNotOvertaken(ctx context.Context, r *record, name string, made *api.Provenance) error {
+	var later *api.Signal
+	for v, err := range s.resultsCalled(ctx, r.Caller, name) {
+		if err != nil {
+			return err
+		}
+		// IDs sort by the clocks of the nodes that gave them, so a wrong clock can misplace only the jobs that ran side by side.
+		isLater := v.Version > r.Preceded[name] && v.Maker != "" && v.Made.Job > r.ID
+		if isLater && v.Made.Request.IfStale && v.Made.SharesSlot(made) {
+			later = &v
+		}
+	}
+	if later == nil || later.Made.Repeats(made) {
+		return nil
+	}
+	input, err := s.Store.Head(ctx, made.Input.Name)
+	if err != nil || input.Latest == 0 || !slices.Contains(r.Signals, input.ID) {
+		return err
+	}
+	return errs.Exists.Errorf("job %s was overtaken by the later job %s, which made %s from another version of the input or by other options, so %w",
+		r.ID, later.Made.Job, later.Ref(), errOvertaken)
+}
