@@ -34,8 +34,13 @@ func (s *Service) underWay(ctx context.Context, w *wanted) (standIn *api.Job, di
 			return nil, false, err
 		case same && w.isServedBy(other.Request):
 			other.UnderWay, standIn = true, &other.Job
-		case !same && other.Request.IfStale && w.isDisplacedBy(other):
-			standIn, displaced = nil, true
+		case !same && other.Request.IfStale:
+			displaces, err := s.willDisplace(ctx, other, w)
+			if err != nil {
+				return nil, false, err
+			} else if displaces {
+				standIn, displaced = nil, true
+			}
 		}
 	}
 	return standIn, displaced, nil
@@ -69,10 +74,10 @@ func (w *wanted) isServedBy(other api.JobRequest) bool {
 	return lasts && (w.label() == "" || w.label() == other.Label)
 }
 
-// isDisplacedBy reports whether a job will put a result in the slot of a wanted one.
-func (w *wanted) isDisplacedBy(other *record) bool {
+// willDisplace reports whether a job will put a result in the slot of a wanted one, and has not been overtaken there.
+func (s *Service) willDisplace(ctx context.Context, other *record, w *wanted) (bool, error) {
 	if len(other.Refs) == 0 {
-		return false
+		return false, nil
 	}
 	made, names := &api.Provenance{Request: other.Request, Input: other.Refs[0]}, map[string]bool{}
 	if len(other.Refs) > 1 {
@@ -82,11 +87,29 @@ func (w *wanted) isDisplacedBy(other *record) bool {
 		names[result.Signal] = true
 	}
 	for i, result := range w.made {
-		if names[result.Name] && w.sharesSlot(i, made) {
-			return true
+		if !names[result.Name] || !w.sharesSlot(i, made) {
+			continue
+		}
+		if later, err := s.laterResult(ctx, other, result.Name, made); later == nil || err != nil {
+			return true, err
 		}
 	}
-	return false
+	return false, nil
+}
+
+// laterResult returns the newest version that a later request with IfStale has put in the slot of a job's result, or nil.
+func (s *Service) laterResult(ctx context.Context, r *record, name string, made *api.Provenance) (later *api.Signal, _ error) {
+	for v, err := range s.resultsCalled(ctx, r.Caller, name) {
+		if err != nil {
+			return nil, err
+		}
+		// IDs sort by the clocks of the nodes that gave them, so a wrong clock can misplace only the jobs that ran side by side.
+		isLater := v.Version > r.Preceded[name] && v.Maker != "" && v.Made.Job > r.ID
+		if isLater && v.Made.Request.IfStale && v.Made.SharesSlot(made) {
+			later = &v
+		}
+	}
+	return later, nil
 }
 
 // errOvertaken is in the chain of the error of a job whose result is no longer wanted.
@@ -95,19 +118,9 @@ var errOvertaken = errors.New("its result is out of date, and is not stored")
 // checkNotOvertaken refuses a job's result if a later request with IfStale has put another in its slot.
 // It refuses none whose input has been dropped, since that could not be made again.
 func (s *Service) checkNotOvertaken(ctx context.Context, r *record, name string, made *api.Provenance) error {
-	var later *api.Signal
-	for v, err := range s.resultsCalled(ctx, r.Caller, name) {
-		if err != nil {
-			return err
-		}
-		// IDs sort by the clocks of the nodes that gave them, so a wrong clock can misplace only the jobs that ran side by side.
-		isLater := v.Version > r.Preceded[name] && v.Maker != "" && v.Made.Job > r.ID
-		if isLater && v.Made.Request.IfStale && v.Made.SharesSlot(made) {
-			later = &v
-		}
-	}
-	if later == nil || later.Made.Repeats(made) {
-		return nil
+	later, err := s.laterResult(ctx, r, name, made)
+	if err != nil || later == nil || later.Made.Repeats(made) {
+		return err
 	}
 	input, err := s.Store.Head(ctx, made.Input.Name)
 	if err != nil || input.Latest == 0 || !slices.Contains(r.Signals, input.ID) {

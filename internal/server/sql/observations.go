@@ -23,9 +23,11 @@ func observationColumns() columns[api.Signal] {
 		float("mjd", func(s s) float64 { day, seconds := s.Start.MJD(); return float64(day) + seconds/86400 }),
 		boolean("recording", func(s s) bool { return s.Made == nil }),
 		text("label", func(s s) string { return s.Label() }),
-		text("other_labels", func(s s) string { return strings.Join(s.AllLabels()[1:], "\n") }),
 	)
 }
+
+// otherLabels gives the labels that a result has gained by being current, one to a line.
+func otherLabels(s api.Signal) string { return strings.Join(s.AllLabels()[1:], "\n") }
 
 func headersView() *view {
 	type entry struct {

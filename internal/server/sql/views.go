@@ -51,7 +51,8 @@ func signalColumns() columns[api.Signal] {
 
 func signalsView() *view {
 	const refColumns = 2 // name and version
-	return newView(query.Table{Name: "signals", Keys: []string{"name"}}, signalColumns().and(observationColumns()...), func(r *reader, request query.Request, each func(api.Signal) bool) error {
+	all := signalColumns().and(observationColumns()...).and(text("other_labels", otherLabels))
+	return newView(query.Table{Name: "signals", Keys: []string{"name"}}, all, func(r *reader, request query.Request, each func(api.Signal) bool) error {
 		if request.Args[0] != nil || !request.NeedsOnlyFirst(refColumns) {
 			return r.signals(request, each)
 		}
@@ -106,6 +107,8 @@ func versionsView() *view {
 		timestamp("spare_until", func(g gauged) time.Time { return cmp.Or(g.Seal, &api.Seal{}).SpareUntil }),
 	}
 	all := described.and(survives).and(seal...).and(timestamp("last_used", func(g gauged) time.Time { return g.used }))
+	usedColumn := len(all) - 1
+	all = all.and(text("other_labels", func(g gauged) string { return otherLabels(g.Signal) }))
 	return newView(query.Table{Name: "versions", Keys: []string{"name", "version"}}, all, func(r *reader, request query.Request, each func(gauged) bool) error {
 		var failure error
 		gauge, lastUsed := r.Store.NewGauge(), r.Store.LastUses(r.fixed)
@@ -116,7 +119,7 @@ func versionsView() *view {
 					g.gone, failure = true, nil
 				}
 			}
-			if failure == nil && request.Needs(len(all)-1) {
+			if failure == nil && request.Needs(usedColumn) {
 				g.used, failure = lastUsed(sig.Ref())
 			}
 			return failure == nil && each(g)
