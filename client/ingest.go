@@ -56,6 +56,8 @@ type Source struct {
 	trailingGap *int64
 	// weights is as a Recording's ReadWeights.
 	weights func(dst []byte, from, to int64) error
+	// unknownOrigin is as in api.IngestRequest.
+	unknownOrigin bool
 	// spooled is nil unless the source is a pipe's spool.
 	spooled *spoolPass
 }
@@ -169,6 +171,7 @@ func (c *Client) Ingest(ctx context.Context, name string, source Source, o Inges
 	r := api.IngestRequest{Name: name, Meta: source.Meta, Source: source.Fingerprint, Append: o.Append, Distribution: o.Distribution, Owner: o.Owner, Project: o.Project}
 	r.MostBatchSamples, r.LeadingGap, r.Weights = source.mostBatchSamples, source.leadingGap, source.weights != nil
 	r.Derived = cmp.Or(source.derived, api.Derivation{Format: api.Array, RateGiven: true})
+	r.UnknownOrigin, r.LeastSamples = source.unknownOrigin, source.spooled.leastSamples()
 	r.FirstBin = new(0) // a file of a profile that begins in mid-turn is not opened
 	r.FromFile = source.derived.Known() && source.Meta.Samples > 0
 	if o.NeverPublic || !o.PublicFrom.IsZero() {
@@ -219,7 +222,9 @@ func (c *Client) Ingest(ctx context.Context, name string, source Source, o Inges
 	} else if err != nil {
 		return SignalInfo{}, fmt.Errorf("%s is left open with the batches saved so far (%s): %w", begun.Ref, remedy, err)
 	}
-	source.spooled.sent(samples)
+	if source.spooled != nil {
+		return in.finishPipe(ctx, samples)
+	}
 	return c.closeWith(ctx, begun.Ref, samples)
 }
 
@@ -285,7 +290,7 @@ func (in *ingest) group(ctx context.Context) (*errgroup.Group, context.Context) 
 // compareStored reads what was saved before, and sends whatever is asked for or differs. The cluster refuses the latter.
 func (in *ingest) compareStored(outer context.Context) error {
 	if in.source.Meta.Samples == 0 && !in.Closed {
-		return nil // it is read in order, and sendInOrder sends every batch
+		return nil // it is read in order, and sendInOrder sees to every batch
 	}
 	group, ctx := in.group(outer)
 	if in.source.Meta.Samples == 0 {
@@ -305,7 +310,7 @@ func (in *ingest) compareStored(outer context.Context) error {
 			}
 			b.Again = &api.Again{Base: in.Base, From: stored.From}
 			switch {
-			case !stored.Resend && in.checksum(b) == stored.Checksum:
+			case !stored.Resend && in.checksum(b) == stored.Checksum, in.source.spooled.excuses(b, stored):
 				in.tell(b, true)
 			case stored.Blank:
 				in.leftOut.Add(b.Samples)
@@ -464,6 +469,14 @@ func (in *ingest) sendInOrder(ctx context.Context, group *errgroup.Group) (lengt
 			break
 		}
 		length += b.Samples
+		if has, err := in.hasAlready(b); has || err != nil {
+			b.buffer.Release()
+			if err != nil {
+				return 0, err
+			}
+			in.tell(b, true)
+			continue
+		}
 		done := in.source.spooled.sending()
 		group.Go(func() error { return done(in.put(ctx, b)) })
 	}

@@ -6,27 +6,39 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
-	"slices"
+	"sync"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/logsink"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
-	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/base/spool/intake"
 )
 
-// spoolRetry is the pause before a spool is sent again, or another command's is looked at again.
-const spoolRetry = 500 * time.Millisecond
+// A pipe's ingest is in these files:
+//
+//	pipe.go          takes the pipe, and at the end removes or keeps its spool
+//	spool_record.go  what is saved with a spool
+//	spool_state.go   its states, and every change of its record
+//	spool_queue.go   the order of one name's scans
+//	spool_send.go    the passes over one spool, and why each ended
+//	spool_pass.go    one pass
+//	replay.go        a pipe that is played again
+//	salvage.go       a spool that is stored under another name or other options
 
 // spoolIdle is how long a spool must have gained no part to be taken for forgotten.
 const spoolIdle = time.Hour
 
+// notePatience is how long a call that has ended waits for its notes to be taken.
+const notePatience = 10 * time.Second
+
 // Pipe is a recorder's output, which can neither wait nor be made again. Its bytes go to a spool on this
 // machine's disk as they come, and are deleted only when the cluster has acknowledged their samples.
 type Pipe struct {
+	// File is closed as soon as the last of it has been read.
 	File      *os.File
 	Overrides Overrides
 	// Connect opens the client, whose credentials are in the directory Credentials. The pipe is spooled even if it fails.
@@ -36,75 +48,118 @@ type Pipe struct {
 	SpoolDir string
 	// SpoolBytes is how many bytes may wait. By default it is half of that disk's free room.
 	SpoolBytes int64
-	// Note, unless it is nil, is given what the user should be told, from any goroutine.
+	// UnknownOrigin says that the samples may have been made from any that the user can read. Without a project they
+	// are then private to their owner, if that user has ever been able to read private samples.
+	UnknownOrigin bool
+	// Note, unless it is nil, is given what the user should be told, from another goroutine. If it blocks, the ingest goes on.
 	Note func(string)
 }
 
-// pipeIngest is one call of Pipe.Ingest.
+// pipeIngest is one call of a Pipe's methods.
 type pipeIngest struct {
 	Pipe
 	client *Client
 	own    *spooled
-	saved  func(Batch)
+	// leftOwn says that the pipe's spool has been unlocked, and is now one of the others.
+	leftOwn bool
+	saved   func(Batch)
+	notes   *logsink.Writer
+	told    sync.Map
+}
+
+type noteWriter func(string)
+
+func (w noteWriter) Write(note []byte) (int, error) {
+	if w != nil {
+		w(string(note))
+	}
+	return len(note), nil
+}
+
+// begin connects, and fails if it can't. The caller must call end in either case.
+func (p Pipe) begin(o IngestOptions) (*pipeIngest, error) {
+	in := &pipeIngest{Pipe: p, saved: o.Saved, notes: logsink.New(noteWriter(p.Note), func(int) {})}
+	in.Note = func(note string) { _, _ = in.notes.Write([]byte(note)) } // which never fails
+	in.SpoolDir = cmp.Or(p.SpoolDir, defaultSpoolDir())
+	c, err := p.Connect()
+	if err == nil {
+		in.client = c
+	}
+	return in, err
+}
+
+func (in *pipeIngest) end() {
+	if in.client != nil {
+		in.client.Close()
+	}
+	in.notes.Flush(notePatience)
+}
+
+func (in *pipeIngest) noteOnce(note string) {
+	if _, told := in.told.LoadOrStore(note, true); !told {
+		in.Note(note)
+	}
 }
 
 // Ingest stores the pipe as a signal, waiting for the cluster for as long as it is away. After any other failure
 // it still spools the pipe to its end, and the error says where.
 //
 // An empty pipe sends what earlier calls left for the same cluster, user and name, each with the options that it was taken with,
-// and returns the last version that it stored. An append first sends those that come before it and were not refused.
+// and returns the last version that it stored. An append first sends those that come before it.
 // A pipe that an earlier call has read in part resumes that call's version, and replaces its spool.
 func (p Pipe) Ingest(ctx context.Context, name string, o IngestOptions) (SignalInfo, error) {
-	if p.Note == nil {
-		p.Note = func(string) {}
+	in, err := p.begin(o)
+	defer in.end()
+	record := in.record(name, o)
+	if misstated := record.check(); misstated != nil {
+		return SignalInfo{}, in.keepMisstated(ctx, name, misstated)
 	}
-	c, err := p.Connect()
-	if err == nil {
-		defer c.Close()
-	} else {
-		c = nil
+	in.take(record)
+	defer in.tellOfForgotten(ctx)
+	if err = cmp.Or(signal.CheckName(name), err); err != nil {
+		return SignalInfo{}, in.finish(ctx, in.own, SignalInfo{}, postpone, err)
 	}
-	own := &spooled{spoolRecord: p.record(name, o, c)}
-	if err := own.check(); err != nil {
-		return SignalInfo{}, err
+	if !in.own.Begins(ctx) {
+		info, err := in.sendLeft(ctx)
+		return info, in.finish(ctx, in.own, SignalInfo{}, postpone, err)
 	}
-	p.SpoolDir = cmp.Or(p.SpoolDir, defaultSpoolDir())
-	earlier := intake.List(p.SpoolDir) // before this one's exists, so that no two commands wait for each other
-	own.Spool = intake.Take(p.File, p.SpoolDir, p.SpoolBytes, own.encode(), p.Note)
-	in := &pipeIngest{p, c, own, o.Saved}
-	var info SignalInfo
-	if err = cmp.Or(signal.CheckName(name), err); err == nil {
-		info, err = in.sendAll(ctx, earlier)
+	info, act, err := in.sendOwn(ctx)
+	if errors.Is(err, errOutrun) {
+		in.own.releaseTwins()
+		_ = in.own.Keep() // its original has the same bytes, and more
+		in.leftOwn = true
+		return in.sendLeft(ctx)
 	}
-	err = in.finish(ctx, own, err)
-	in.tellOfForgotten(earlier)
-	return info, err
+	return info, in.finish(ctx, in.own, info, act, err)
 }
 
-// record returns that of a new spool. c is nil if the credentials can't be read.
-func (p Pipe) record(name string, o IngestOptions, c *Client) spoolRecord {
-	r := spoolRecord{Format: spoolFormat, Name: name, Source: rand.Text(), Overrides: p.Overrides, Options: o}
-	r.Credentials, _ = filepath.Abs(p.Credentials) // or else no later call can match it
-	if c != nil {
-		r.Cluster, r.User = c.ClusterID(), c.User()
+// Keep spools the pipe to its end and stores nothing, for a caller whose options for it could not be read. It returns that cause, with where the bytes are.
+// Only Salvage can then store them.
+func (p Pipe) Keep(ctx context.Context, name string, cause error) error {
+	in, _ := p.begin(IngestOptions{}) // the credentials are only noted
+	defer in.end()
+	return in.keepMisstated(ctx, name, cause)
+}
+
+func (in *pipeIngest) keepMisstated(ctx context.Context, name string, cause error) error {
+	record := in.record(name, IngestOptions{})
+	record.Overrides, record.Refused, record.Manual, record.Misstated = Overrides{}, cause.Error(), true, true
+	in.take(record)
+	return in.finish(ctx, in.own, SignalInfo{}, giveUp, cause)
+}
+
+// record returns that of a new spool.
+func (in *pipeIngest) record(name string, o IngestOptions) spoolRecord {
+	r := spoolRecord{Format: spoolFormat, Name: name, Source: rand.Text(), Overrides: in.Overrides, Options: o, UnknownOrigin: in.UnknownOrigin}
+	r.Credentials, _ = filepath.Abs(in.Credentials) // or else no later call can match it
+	if in.client != nil {
+		r.Cluster, r.User = in.client.ClusterID(), in.client.User()
 	}
 	return r
 }
 
-// tellOfForgotten notes the spools of other names that were refused, or have long been idle.
-func (in *pipeIngest) tellOfForgotten(dirs []string) {
-	var count int
-	var oldest string
-	for _, dir := range dirs {
-		r, err1 := readSpoolRecord(dir)
-		info, err2 := os.Stat(dir)
-		if err1 == nil && err2 == nil && r.Name != in.own.Name && (r.Refused != "" || time.Since(info.ModTime()) > spoolIdle) {
-			count, oldest = count+1, cmp.Or(oldest, quote(r.Name)+" "+quote(dir))
-		}
-	}
-	if count > 0 {
-		in.Note(fmt.Sprintf("spools of other names that are not stored: %d. Delete any whose samples you have elsewhere. This stores the oldest: chirpdb ingest %s", count, oldest))
-	}
+func (in *pipeIngest) take(record spoolRecord) {
+	in.own = &spooled{spoolRecord: record, Spool: intake.Take(in.File, in.SpoolDir, in.SpoolBytes, record.encode(), in.Note)}
 }
 
 func defaultSpoolDir() string {
@@ -117,36 +172,6 @@ func defaultSpoolDir() string {
 	return filepath.Join(state, "chirpdb", "spool")
 }
 
-// sendAll sends the earlier spools that are due, and then the pipe's own.
-func (in *pipeIngest) sendAll(ctx context.Context, earlier []string) (last SignalInfo, _ error) {
-	var failures error
-	for _, dir := range earlier {
-		if in.takeOver(ctx, dir) {
-			continue
-		}
-		info, err := in.sendEarlier(ctx, dir, earlier)
-		switch {
-		case err != nil && (ctx.Err() != nil || passes(err)): // the later ones must not overtake it
-			return SignalInfo{}, err
-		case err != nil:
-			failures = errors.Join(failures, err)
-		case info.Version != 0:
-			last = info
-			in.Note(fmt.Sprintf("%s is stored, from what an earlier command left in %s, and ends where that stopped reading its pipe", info.Ref(), dir))
-		}
-	}
-	if empty := in.own.Empty(ctx); empty && (failures != nil || last.Version != 0) {
-		return last, failures
-	} else if empty {
-		return last, errs.Invalid.Errorf("%s: the file is empty, and nothing in %s waits to be sent as %s", in.label(), in.SpoolDir, in.own.Name)
-	}
-	if failures != nil {
-		in.Note(failures.Error())
-	}
-	in.own.save(func() {}) // which syncs the record
-	return in.send(ctx, in.own, in.label())
-}
-
 func (in *pipeIngest) label() string {
 	if in.File == os.Stdin {
 		return "standard input"
@@ -154,124 +179,119 @@ func (in *pipeIngest) label() string {
 	return in.File.Name()
 }
 
-// sendEarlier returns no version and no error for a spool that is another signal's, or is gone.
-func (in *pipeIngest) sendEarlier(ctx context.Context, dir string, all []string) (info SignalInfo, err error) {
-	s := new(spooled)
-	for waited := false; s.Spool == nil; waited = true {
-		if s.spoolRecord, err = readSpoolRecord(dir); errors.Is(err, fs.ErrNotExist) || err == nil && s.Name != in.own.Name {
-			return info, nil
+// sendOwn sends the pipe's own spool, when its turn comes.
+func (in *pipeIngest) sendOwn(ctx context.Context) (SignalInfo, action, error) {
+	own := in.own
+	in.findOriginals(ctx)
+	own.Save(own.encode()) // which syncs the record
+	for {
+		q := in.newQueue(false)
+		if err := q.clear(ctx); err != nil {
+			return SignalInfo{}, postpone, err
 		}
-		switch err = cmp.Or(err, in.own.mayTakeUp(s.spoolRecord)); {
-		case err != nil || in.own.Empty(ctx):
-		case s.Refused != "":
-			err = errs.Exists.Errorf("it was refused (%s). `chirpdb ingest NAME %s` stores it", s.Refused, quote(dir))
-		case !in.own.Options.Append:
-			err = errs.Exists.Errorf("it is another pipe's. `chirpdb ingest NAME %s` stores it", quote(dir))
+		if q.failures != nil {
+			in.Note(q.failures.Error())
 		}
-		if err != nil {
-			in.Note(fmt.Sprintf("the spool in %s is left as it is: %v", dir, err))
-			return info, nil
+		info, act, err := in.send(ctx, own, in.label())
+		if act != requeue {
+			return info, act, err
 		}
-		if s.Spool, err = intake.Adopt(dir); errors.Is(err, intake.ErrBusy) && in.own.Options.Append && s.Refused == "" {
-			if !waited {
-				in.Note(fmt.Sprintf("waiting for the command that is sending %s, whose samples come first", dir))
-			}
-			if !sleep.For(ctx, spoolRetry) {
-				return info, ctx.Err()
-			}
-		} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return info, fmt.Errorf("the spool in %s is left as it is: %w", dir, err)
-		}
-	}
-	if s.spoolRecord, err = readSpoolRecord(dir); err != nil { // it may have changed before it was locked
-		s.Release()
-		return info, err
-	}
-	if outrun(s, all) || !in.own.Empty(ctx) && !in.follows(ctx, s) {
-		s.Release()
-		in.Note(fmt.Sprintf("the spool in %s is left as it is, since it might close its version short", dir))
-		return info, nil
-	}
-	s.Cluster, s.User, s.Refused = in.own.Cluster, in.own.User, ""
-	if err = s.checkDamage(); err != nil {
-		s.save(func() { s.Refused = err.Error() })
-	} else if s.Samples > 0 || s.End() > 0 {
-		info, err = in.send(ctx, s, dir)
-	}
-	return info, in.finish(ctx, s, err)
-}
-
-// follows reports whether the pipe can be read, and does not start before an earlier spool, as it does in a script that is run again.
-func (in *pipeIngest) follows(ctx context.Context, earlier *spooled) bool {
-	own, readable := in.own.start(ctx)
-	was, _ := earlier.start(ctx)
-	return readable && (own == Time{} || was == Time{} || own.Sub(was) > 0)
-}
-
-// passes reports whether an error may pass by itself.
-func passes(err error) bool {
-	return errors.Is(err, errs.Unavailable) || errors.Is(err, errs.Overloaded)
-}
-
-// send stores a spool. A cluster that is away is waited for, and one that has no room is while the recorder runs.
-func (in *pipeIngest) send(ctx context.Context, s *spooled, label string) (SignalInfo, error) {
-	var told []string
-	var waiting time.Time
-	for rejoined := false; ; {
-		info, notes, err := s.pass(ctx, in.client, label, in.saved)
-		for _, note := range notes {
-			if !slices.Contains(told, note) {
-				told = append(told, note)
-				in.Note(note)
-			}
-		}
-		if errors.Is(err, errGoOn) {
-			in.Note(err.Error())
-			rejoined = false
-			continue
-		} else if (errors.Is(err, errs.Exists) || errors.Is(err, errs.NotFound)) && s.Ref.Version != 0 && !rejoined { // to learn what became of the version
-			rejoined = true
-			continue
-		}
-		if !passes(err) || ctx.Err() != nil || errors.Is(err, errs.Overloaded) && in.own.Ended() {
-			if err != nil && !passes(err) && ctx.Err() == nil {
-				s.save(func() { s.Refused = err.Error() })
-			}
-			return info, err
-		}
-		if time.Since(waiting) >= time.Minute {
-			waiting = time.Now()
-			in.Note(fmt.Sprintf("the samples wait in %s until the cluster takes them: %v", s.Dir, err))
-		}
-		if !sleep.For(ctx, spoolRetry) {
-			return info, ctx.Err()
-		}
+		in.Note(fmt.Sprintf("this pipe is not taken for a replay of an earlier one: %v", err))
+		own.releaseTwins()
 	}
 }
 
-// finish removes a spool that has been stored. After a failure it keeps it, with the rest of its pipe, and adds to the error what to do.
-func (in *pipeIngest) finish(ctx context.Context, s *spooled, failure error) error {
-	if failure == nil {
-		s.compareRest(ctx)
-		in.endReplays(s, true)
+// sendLeft sends the spools that earlier commands have left, and returns the last version that it stored.
+func (in *pipeIngest) sendLeft(ctx context.Context) (SignalInfo, error) {
+	q := in.newQueue(true)
+	err := q.clear(ctx)
+	if err = errors.Join(q.failures, err); err == nil && q.last.Version == 0 {
+		err = errs.Invalid.Errorf("%s: the file is empty, and nothing in %s waits to be sent as %s", in.label(), in.SpoolDir, in.own.Name)
+	}
+	return q.last, err
+}
+
+// finish removes a spool that has been stored. Otherwise it keeps it, with the rest of its pipe, and adds to the failure what to do.
+func (in *pipeIngest) finish(ctx context.Context, s *spooled, info SignalInfo, act action, failure error) error {
+	defer in.tellOfLeftOut(s)
+	if act == deleteAll {
+		for _, t := range s.twins {
+			t.catchUp(ctx, s, math.MaxInt64)
+		}
 		if err := s.Remove(); err != nil {
 			in.Note(fmt.Sprintf("the spool has been stored, but not removed: %v", err))
 		}
+		in.endTwins(s, true, true)
 		return nil
 	}
-	if !s.Ended() && ctx.Err() == nil {
-		in.Note(fmt.Sprintf("nothing more is sent, but the pipe is still read into %s: %v", s.Dir, failure))
+	if act == keepRest && len(s.StoredThreads) == 0 {
+		failure = errs.Invalid.Errorf("%s is stored, but is not all of the pipe: %s", info.Ref(), s.Refused)
+		s.Trim(s.accounted(0), s.encode())
+	}
+	if !s.Status().Ended && ctx.Err() == nil && s.Begins(ctx) {
+		in.Note(fmt.Sprintf("nothing more is sent, but the pipe is still read into %s: %v", s.Dir(), failure))
 	}
 	if err := s.Drain(ctx); err != nil && ctx.Err() == nil {
 		failure = fmt.Errorf("%w\nThe pipe was not read to its end: %s", failure, err.Error())
 	}
-	s.compareRest(ctx)
-	bytes, err := s.Keep()
-	switch in.endReplays(s, err == nil); {
+	for _, t := range s.twins {
+		t.catchUp(ctx, s, math.MaxInt64)
+	}
+	err := s.Keep()
+	in.endTwins(s, err == nil, false)
+	kept := s.Has().Within(intake.Stretch{From: s.Origin, To: math.MaxInt64}).Len()
+	switch {
+	case failure == nil && kept > 0:
+		in.Note(fmt.Sprintf("the spool in %s is kept, since %s: store those with --threads, or delete it", s.Dir(), s.Refused))
+	case failure == nil:
 	case err != nil:
-		return fmt.Errorf("%w\nWhat was taken from the pipe could not all be kept in %s: %s", failure, s.Dir, err.Error())
-	case bytes > 0:
-		return fmt.Errorf("%w\n%d bytes of the pipe are kept in %s. %s", failure, bytes, s.Dir, s.remedy(failure))
+		return fmt.Errorf("%w\nWhat was taken from the pipe could not all be kept in %s: %s", failure, s.Dir(), err.Error())
+	case kept > 0:
+		return fmt.Errorf("%w\n%d bytes of the pipe are kept in %s. %s", failure, kept, s.Dir(), s.remedy(act, failure))
 	}
 	return failure
+}
+
+// remedy says how to send a spool that is kept after some failure.
+func (s *spooled) remedy(act action, failure error) string {
+	remedy := fmt.Sprintf("To send them, run\n  chirpdb ingest %s - --cluster %s --spool %s </dev/null", quote(s.Name), quote(s.Credentials), quote(filepath.Dir(s.Dir())))
+	salvage := fmt.Sprintf("\n  chirpdb ingest NAME %s --cluster %s", quote(s.Dir()), quote(s.Credentials))
+	_, isStranded := errors.AsType[stranded](failure)
+	switch {
+	case s.Misstated:
+		remedy = "To store them, add the right options to" + salvage
+	case s.Manual || isStranded && act == giveUp:
+		remedy = "To store them all the same, under a new name, run" + salvage
+	case s.state() == parked || s.Cluster == "" || isStranded || act == giveUp:
+		remedy += "\nor, for another name or other options," + salvage
+	}
+	if s.isTrimmed() {
+		remedy = fmt.Sprintf("They are not all of it, so don't drop what %s has. %s", s.Name, remedy)
+	}
+	return remedy
+}
+
+// tellOfLeftOut names the bytes that a spool has set aside, and the threads that the pipe's own options did not choose.
+func (in *pipeIngest) tellOfLeftOut(s *spooled) {
+	if dir, aside := s.Aside(); len(aside) > 0 {
+		in.Note(fmt.Sprintf("%d bytes of the pipe that were left out or damaged are kept in %s, until you delete it: bytes %s", aside.Len(), dir, aside))
+	}
+	if len(s.OtherThreads) > 0 && !s.AllThreads {
+		in.Note(fmt.Sprintf("the pipe also had the VDIF threads %v, which --threads does not choose, so they are neither stored nor kept", s.OtherThreads))
+	}
+}
+
+// tellOfForgotten notes the spools of other names that were refused, or have long been idle.
+func (in *pipeIngest) tellOfForgotten(ctx context.Context) {
+	var count int
+	var oldest string
+	for _, e := range in.others(ctx) {
+		info, err := os.Stat(e.dir)
+		if e.unreadable == nil && err == nil && e.Name != in.own.Name && (e.state() == parked || time.Since(info.ModTime()) > spoolIdle) {
+			count, oldest = count+1, cmp.Or(oldest, quote(e.Name)+" "+quote(e.dir))
+		}
+	}
+	if count > 0 {
+		in.Note(fmt.Sprintf("spools of other names that are not stored: %d. Delete any whose samples you have elsewhere. This stores the oldest: chirpdb ingest %s", count, oldest))
+	}
 }

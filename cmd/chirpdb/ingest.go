@@ -2,11 +2,13 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -53,11 +55,7 @@ To store a spool under any name, give its directory as the FILE.`,
 					return ingestFiles(ctx, c, args, overrides, options)
 				})(cmd, args)
 			}
-			defer pipe.File.Close()
-			return showIngest(name, 0, options, func(o client.IngestOptions) (client.SignalInfo, []string, error) {
-				info, err := pipe.Ingest(cmd.Context(), name, o)
-				return info, nil, err
-			})
+			return ingestPipe(cmd.Context(), pipe, name, options)
 		},
 	}
 	overrides.Flags(cmd.Flags())
@@ -69,12 +67,31 @@ To store a spool under any name, give its directory as the FILE.`,
 	cmd.Flags().BoolVar(&options.Append, "append", false, "make a new version, with these samples after the latest one's, and a gap if they start later")
 	cmd.Flags().StringVar(&pipe.SpoolDir, "spool", "", "the `directory` where a pipe's bytes wait (default ~/.local/state/chirpdb/spool)")
 	cmd.Flags().Var((*sizeFlag)(&pipe.SpoolBytes), "spool-size", "how many of them may wait (default: half of that disk's free room)")
+	cmd.Flags().BoolVar(&pipe.UnknownOrigin, "unknown-origin", false, "the pipe's samples may have been made from private ones, as Python's arrays may")
+	cmd.Flags().Lookup("unknown-origin").Hidden = true
 	return cmd
+}
+
+func ingestPipe(ctx context.Context, pipe client.Pipe, name string, options client.IngestOptions) error {
+	global.tookPipe = true
+	outliveLog()
+	var failure error
+	unshown := showIngest(name, 0, options, func(o client.IngestOptions) (info client.SignalInfo, _ []string, _ error) {
+		info, failure = pipe.Ingest(ctx, name, o)
+		return info, nil, failure
+	})
+	if errors.Is(unshown, syscall.EPIPE) || errors.Is(unshown, syscall.EIO) { // the scan is saved, though nobody is left to hear it
+		return failure
+	}
+	return unshown
 }
 
 // openPipe returns the one input if it can't be read twice, and otherwise nil.
 func openPipe(paths []string) (*os.File, error) {
 	if len(paths) > 1 {
+		if i := slices.IndexFunc(paths, isRecordersPipe); i >= 0 { // which must not be opened, and then closed on its writer
+			return nil, errs.Invalid.Errorf("%s: a pipe must be the only input; add further data with --append", paths[i])
+		}
 		return nil, nil
 	}
 	if paths[0] == "-" {

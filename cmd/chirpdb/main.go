@@ -30,6 +30,7 @@ var global struct {
 	via     []int
 	dir     string // of the commands that need a whole cluster's directory
 
+	tookPipe bool            // whether an ingest has taken its pipe
 	reported bool            // whether report has printed JSON
 	log      *logsink.Writer // set once standard error has become a node's log
 }
@@ -48,6 +49,7 @@ func main() {
 	context.AfterFunc(ctx, stop)
 	cmd, err := root.ExecuteContextC(ctx)
 	if err != nil {
+		err = keepPipe(ctx, cmd, os.Args[1:], err)
 		reportFailure(classify(err, cmd == root, ctx.Err() != nil))
 	}
 	if global.log != nil {

@@ -23,7 +23,7 @@ const batchBytes = 8 << 20
 
 // spool returns the directory of the oldest spool.
 func (r recorder) spool() string {
-	dirs, _ := filepath.Glob(filepath.Join(r.spools, "*"))
+	dirs, _ := filepath.Glob(filepath.Join(r.spools, "pipe-*"))
 	return dirs[0]
 }
 
@@ -139,21 +139,29 @@ func TestASpoolWithoutItsMiddle(t *testing.T) {
 		r.salvage("mended", "")
 		first(r).wantStored("mended", 1)
 	})
-	run("says_so_if_a_power_cut_took_the_rest", func(r recorder) {
+	run("closes_what_was_saved_if_a_power_cut_took_the_rest", func(r recorder) {
 		r.killedOnceTrimmed(end)
 		parts, _ := filepath.Glob(filepath.Join(r.spool(), "*.raw"))
 		for _, part := range parts[1:] {
 			succeed(r.t, os.Remove(part))
 		}
-		r.start(r.Dir).end(false, "has lost all that the cluster had not saved")
-	})
-	run("is_given_no_remedy_that_must_fail", func(r recorder) {
-		p := r.start(r.Dir, "--spool-size", "1MiB").write(r.scan)                                // which is read only as it is trimmed
-		_, _ = p.pipe.Write(bytes.Replace(r.later(1)[:8192], []byte("NBIT"), []byte("NOPE"), 1)) // it may hang up at the fault
-		said := p.end(false, "by hand")
-		if r.wantSpools(1); strings.Contains(said, "chirpdb ingest") {
-			r.t.Errorf("it advises: %s", said)
+		r.start(r.Dir).end(true, "are missing")
+		saved := r.samples[:len(r.samples)/(len(r.scan)-4096)*2*batchBytes]
+		info, err := r.admin.Info(r.t.Context(), r.name)
+		if err != nil || info.Open || info.Samples-info.GapSamples != batchBytes || !bytes.HasPrefix(r.read(r.name), saved) {
+			r.t.Errorf("it has %d samples, and the gaps %v: %v", info.Samples, info.Gaps, err)
 		}
+	})
+	run("is_stored_up_to_a_fault_and_keeps_the_rest", func(r recorder) {
+		next := r.later(1)[:8192]
+		p := r.start(r.Dir, "--spool-size", "16MiB").write(r.scan).write(bytes.Replace(next, []byte("NBIT"), []byte("NOPE"), 1))
+		p.end(false, "is stored, but is not all of the pipe")
+		r.wantStored(r.name, 1)
+		r.start(r.Dir).end(false, "is not the same recording")
+		if rest := r.salvage("after_the_fault", "", "--header", "NBIT=8"); rest.Samples != 2048 {
+			r.t.Errorf("the rest has %d samples", rest.Samples)
+		}
+		r.wantSpools(0)
 	})
 	run("is_replaced_by_a_replay", func(r recorder) {
 		r.killedOnceTrimmed(end)
@@ -178,8 +186,9 @@ func TestAPipeThatIsRunAgain(t *testing.T) {
 	run("is_stored_whole_though_killed_again", func(r recorder) {
 		r.killedInAnOutage(r.scan[:half])
 		r.killedInAnOutage(r.scan)
-		r.start(r.Dir).end(true, "might close its version short")
+		r.start(r.Dir).end(true, "")
 		r.wantStored(r.name, 1)
+		r.wantSpools(0)
 	})
 	run("leaves_one_spool_however_often_refused", func(r recorder) {
 		taken := r
@@ -231,47 +240,71 @@ func TestAPipeThatIsRunAgain(t *testing.T) {
 
 func TestASpoolAfterAPowerCut(t *testing.T) {
 	newRecorder := recorders(t, "1200000")
-	run := func(name string, restarted bool, test func(r recorder, secondPart string)) {
+	// Release 0.5.0 wrote no checksums. Its lock named the boot in which the spool was written.
+	const summed, sameBoot, otherBoot = "", "synced", "another boot"
+	run := func(name, lock string, test func(r recorder, secondPart string)) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			r := newRecorder(t)
 			r.killedInAnOutage(r.scan, "--spool-size", "16MiB")
-			if restarted {
-				succeed(t, os.WriteFile(filepath.Join(r.spool(), "lock"), []byte("another boot"), 0o600))
+			if lock != summed {
+				sums, _ := filepath.Glob(filepath.Join(r.spool(), "*.sum"))
+				for _, path := range append(sums, filepath.Join(r.spool(), "record.spare")) {
+					succeed(t, os.Remove(path))
+				}
+				succeed(t, os.WriteFile(filepath.Join(r.spool(), "lock"), []byte(lock), 0o600))
 			}
 			test(r, filepath.Join(r.spool(), "0000000001048576.raw"))
 		})
 	}
-	blank := func(r recorder, part string) {
+	change := func(r recorder, part string, to []byte) {
 		data, err := os.ReadFile(part)
-		clear(data[8000:16384])
+		copy(data[8192:], to)
 		succeed(r.t, errors.Join(err, os.WriteFile(part, data, 0o600)))
 	}
-	wantSalvaged := func(r recorder, damage string) {
-		r.start(r.Dir).end(false, damage)
-		r.wantNoSignal()
-		if info := r.salvage(r.name, damage); info.Samples != 1200000 {
-			r.t.Errorf("it has %d samples", info.Samples)
+	// wantGap checks that the scan is stored, but for a gap that has just some bytes of the second part, and at most a block more on each side.
+	wantGap := func(r recorder, from, to int64) {
+		r.start(r.Dir).end(true, "the spool is damaged")
+		info, err := r.admin.Info(r.t.Context(), r.name)
+		from, to = (1<<20+from-4096)/2, (1<<20+to-4096)/2
+		if err != nil || info.Open || len(info.Gaps) != 1 {
+			r.t.Fatalf("it has the gaps %v: %v", info.Gaps, err)
+		}
+		if g := info.Gaps[0]; g.From > from || g.From < from-2048 || g.To < to || g.To > to+2048 {
+			r.t.Errorf("its gap is %+v, want %d to %d", g, from, to)
+		}
+		each, want := int64(len(r.samples))/1200000, slices.Clone(r.samples)
+		if clear(want[info.Gaps[0].From*each : info.Gaps[0].To*each]); !bytes.Equal(r.read(r.name), want) {
+			r.t.Error("the samples beside the gap are not the scan's")
 		}
 		r.wantSpools(0)
 	}
-	run("is_sent_if_sound", true, func(r recorder, _ string) {
+	for name, lock := range map[string]string{"with_checksums": summed, "without": otherBoot} {
+		run("is_sent_if_sound_"+name, lock, func(r recorder, _ string) {
+			r.start(r.Dir).end(true, "")
+			r.wantStored(r.name, 1)
+		})
+		run("has_a_gap_for_zeros_"+name, lock, func(r recorder, part string) {
+			change(r, part, make([]byte, 8192))
+			wantGap(r, 8192, 16384)
+		})
+		run("has_a_gap_for_a_short_part_"+name, lock, func(r recorder, part string) {
+			succeed(r.t, os.Truncate(part, 4096))
+			wantGap(r, 4096, 1<<20)
+		})
+	}
+	run("has_a_gap_for_changed_bytes", summed, func(r recorder, part string) {
+		change(r, part, []byte("rot!"))
+		wantGap(r, 8192, 8196)
+	})
+	run("is_not_suspected_after_a_kill_without_checksums", sameBoot, func(r recorder, part string) {
+		change(r, part, make([]byte, 8192))
 		r.start(r.Dir).end(true, "")
-		r.wantStored(r.name, 1)
+		if info, err := r.admin.Info(r.t.Context(), r.name); err != nil || info.GapSamples != 0 {
+			r.t.Errorf("it has the gaps %v: %v", info.Gaps, err)
+		}
 	})
-	run("tells_of_zeros", true, func(r recorder, part string) {
-		blank(r, part)
-		wantSalvaged(r, " to 1064960")
-	})
-	run("is_not_suspected_after_a_kill", false, func(r recorder, part string) {
-		blank(r, part)
-		r.start(r.Dir).end(true, "")
-	})
-	run("tells_of_a_short_part", true, func(r recorder, part string) {
-		succeed(r.t, os.Truncate(part, 4096))
-		wantSalvaged(r, "lacks its pipe's bytes 1052672 to 2097152")
-	})
-	run("is_private_without_its_record", true, func(r recorder, _ string) {
+	run("is_private_without_its_record", summed, func(r recorder, _ string) {
 		succeed(r.t, os.Truncate(filepath.Join(r.spool(), "record.json"), 0))
 		r.start(r.Dir).end(false, "its record is damaged")
 		r.salvage(r.name, "only its owner")

@@ -95,7 +95,7 @@ func (p *piped) kill(signal syscall.Signal, text string) {
 // awaitSpooled waits until a spool reaches to some byte of its pipe, and returns how many parts there are.
 func (r recorder) awaitSpooled(end int) (parts int) {
 	r.eventually(func() error {
-		paths, _ := filepath.Glob(filepath.Join(r.spools, "*", "*.raw"))
+		paths, _ := filepath.Glob(filepath.Join(r.spools, "pipe-*", "*.raw"))
 		if parts = len(paths); parts > 0 {
 			from, _ := strconv.ParseInt(strings.TrimSuffix(filepath.Base(paths[parts-1]), ".raw"), 10, 64)
 			info, err := os.Stat(paths[parts-1])
@@ -126,7 +126,7 @@ func (r recorder) wantNoSignal() {
 
 func (r recorder) wantSpools(n int) {
 	r.t.Helper()
-	if left, _ := os.ReadDir(r.spools); len(left) != n {
+	if left, _ := filepath.Glob(filepath.Join(r.spools, "pipe-*")); len(left) != n {
 		r.t.Fatalf("the spools are %v, want %d", left, n)
 	}
 }

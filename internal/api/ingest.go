@@ -26,6 +26,8 @@ type IngestRequest struct {
 	Distribution
 	// MostBatchSamples, a power of two, asks for batches short enough that none has over MaxBatchGaps gaps.
 	MostBatchSamples int64 `json:"most_batch_samples,omitempty"`
+	// LeastSamples is how many samples a source of unknown length has so far. They count towards the gap that an append is allowed.
+	LeastSamples int64 `json:"least_samples,omitempty"`
 	// RestoreFrom, if set, begins nothing. It asks to restore the next scan like the source that has lost rows and
 	// starts at or after that sample. A source with no start time may be like several, and differ from the first.
 	RestoreFrom int64 `json:"restore_from,omitempty"`

@@ -1,5 +1,6 @@
 """A recording that is stored as it is made."""
 
+import multiprocessing
 import threading
 import warnings
 
@@ -63,3 +64,31 @@ def test_an_interruption_keeps_the_spool(db, name, scan, tmp_path):
         db.ingest_stream(name, interrupted(), spool=tmp_path)
     with pytest.warns(UserWarning, match="is stored"):
         np.testing.assert_array_equal(db.ingest_stream(name, [], spool=tmp_path)[:].ravel(), samples)
+
+
+def test_a_masked_chunk_is_refused_and_those_before_it_are_stored(db, name, scan, tmp_path):
+    _, chunks = scan
+    masked = np.ma.masked_array(chunks[2], np.arange(chunks[2].size).reshape(chunks[2].shape) == 7)
+    with pytest.raises(chirpdb.Invalid, match="masked"):
+        db.ingest_stream(name, [*chunks[:2], masked], spool=tmp_path)
+    np.testing.assert_array_equal(db[name][:].ravel(), chunks[1].ravel())
+
+
+@pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
+def test_a_forked_child_does_not_hold_the_pipe_open(db, name, scan, tmp_path):
+    samples, chunks = scan
+    fork = multiprocessing.get_context("fork")
+    returned = fork.Event()
+    child = fork.Process(target=returned.wait, args=[100])
+
+    def forking():
+        yield chunks[0]
+        child.start()
+        yield from chunks[1:]
+
+    stored = db.ingest_stream(name, forking(), spool=tmp_path)
+    outlived = child.is_alive()
+    returned.set()
+    child.join()
+    assert outlived
+    np.testing.assert_array_equal(stored[:].ravel(), samples)

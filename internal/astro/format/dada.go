@@ -27,7 +27,7 @@ func openDADA(r *Recording) (sampleReader, error) {
 	d := &dadaReader{Recording: r}
 	var files []dadaFile
 	for _, in := range r.inputs {
-		parts, err := splitDADA(in, r.overrides)
+		parts, err := r.splitDADA(in)
 		if err != nil {
 			return nil, err
 		}
@@ -113,10 +113,13 @@ func (d *dadaReader) reach(to int64) (int64, error) {
 	}
 	if spare := last.end() - (whole*d.stepBits+7)/8; spare > 0 {
 		d.notef("%s ends within a group of samples; its last %d bytes are left out", last.label(), spare)
+		if d.weave.run > 1 { // or else they are less than a sample
+			last.leaveOut(last.start+last.length()-spare, last.start+last.length())
+		}
 	}
-	if last.length() < last.promised() && !last.asPromised() {
+	if last.length() < last.stated && !last.asPromised() {
 		d.notef("%s has %d bytes of samples, but its FILE_SIZE is %d; unless the observation ended there, check that it was copied completely",
-			last.label(), last.length(), last.promised())
+			last.label(), last.length(), last.stated)
 	}
 	return whole, nil
 }
@@ -140,6 +143,11 @@ func (d *dadaReader) fill(b *batch) error {
 		if end := d.files[i].end(); end < file.offset {
 			b.lose(max(d.floor(end), lostTo), d.ceil(file.offset))
 			lostTo = d.ceil(file.offset)
+		}
+	}
+	for _, file := range d.from(offset) {
+		for _, lost := range file.lostWithin(file.start, file.start+file.length()) {
+			b.lose(d.floor(file.offset+lost.From-file.start), d.ceil(file.offset+lost.To-file.start))
 		}
 	}
 	return nil

@@ -2,6 +2,7 @@ package format
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math"
 	"regexp"
@@ -22,6 +23,8 @@ type dadaFile struct {
 	start      int64 // where its samples begin in the input
 	stop       int64 // where the next header does, or math.MaxInt64
 	offset     int64
+	// stated is FILE_SIZE, or 0. It is often wrong, so a fault in it is no fault in the header.
+	stated int64
 	// opening is how the header begins, as do the others of its observation.
 	opening []byte
 }
@@ -29,15 +32,9 @@ type dadaFile struct {
 func (f dadaFile) length() int64 { return min(f.stop, f.size) - f.start }
 func (f dadaFile) end() int64    { return f.offset + f.length() }
 
-// promised returns FILE_SIZE, or 0. It is often wrong, so a fault in it is no
-// fault in the header.
-func (f dadaFile) promised() int64 {
-	return (&fields{values: f.header.values}).integer("FILE_SIZE", 0, 0, 1<<56)
-}
-
 // asPromised reports whether the file is FILE_SIZE long, with or without its header.
 func (f dadaFile) asPromised() bool {
-	return f.length() == f.promised() || f.length()+f.headerSize == f.promised()
+	return f.length() == f.stated || f.length()+f.headerSize == f.stated
 }
 
 // openDADAFile reads the header at some byte of an input.
@@ -51,15 +48,27 @@ func openDADAFile(in *input, at int64, o Overrides) (dadaFile, error) {
 	if header.err != nil {
 		return f, in.errorf("%w", header.err)
 	}
+	written := int64(len(bytes.TrimRight(text, "\x00")))
+	if !bytes.HasSuffix(text[:written], []byte("\n")) {
+		written++ // its last line may have gone on
+	}
+	if in.hasLost(at, at+min(written, size)) {
+		return f, in.lostHeader(at)
+	}
+	f.stated = (&fields{values: header.values}).integer("FILE_SIZE", 0, 0, 1<<56)
 	// Numbers may differ from file to file. Samples do not match 8 bytes by chance.
 	f.opening = bytes.Clone(text[:min(max(bytes.IndexAny(text, "0123456789"), 8), 256)])
 	return f, nil
 }
 
 // splitDADA returns the files in a regular file, or the first in a pipe.
-func splitDADA(in *input, o Overrides) (files []dadaFile, err error) {
-	for at := int64(0); at != math.MaxInt64; {
-		f, err := openDADAFile(in, at, o)
+func (r *Recording) splitDADA(in *input) (files []dadaFile, _ error) {
+	first, err := r.passGreeting(in)
+	if err != nil {
+		return nil, err
+	}
+	for at := first; at != math.MaxInt64; {
+		f, err := openDADAFile(in, at, r.overrides)
 		if err != nil {
 			return nil, err
 		}
@@ -76,7 +85,7 @@ func splitDADA(in *input, o Overrides) (files []dadaFile, err error) {
 // nextHeader returns where the next file begins, or math.MaxInt64. The samples are
 // searched, and so read twice, only if FILE_SIZE does not say where they end.
 func (f dadaFile) nextHeader() (int64, error) {
-	promised := f.start + f.promised()
+	promised := f.start + f.stated
 	next, err := f.peek(promised, int64(len(f.opening)))
 	switch {
 	case err != nil || bytes.Equal(next, f.opening):
@@ -145,8 +154,16 @@ func hasDADAKey(text []byte) bool { return bytes.ContainsAny(text, "\r\n") && da
 
 var endsInLine = regexp.MustCompile(`[ -~]{8}\r?\n$`)
 
+// strayHeader is the error for a header that does not begin as the one before it did.
+type strayHeader struct {
+	error
+	near int64
+}
+
+func (s strayHeader) Unwrap() error { return s.error }
+
 func (f dadaFile) strayHeader(at int64) error {
-	return f.errorf("there is another header near byte %d, so files were run together; name them separately", at)
+	return strayHeader{f.errorf("there is another header near byte %d, so files were run together; name them separately", at), at}
 }
 
 // splitPipe reads a pipe up to some byte of the observation, and begins a new file
@@ -159,18 +176,46 @@ func (d *dadaReader) splitPipe(end int64) error {
 			return nil
 		}
 		at, err := last.findHeader(from, to)
-		if d.searched = min(at, to); err != nil || at >= to {
+		stray, isStray := errors.AsType[strayHeader](err)
+		if isStray {
+			at = d.placeOfStray(stray.near, from)
+		} else if err != nil {
 			return err
 		}
-		next, err := openDADAFile(last.input, at, d.overrides)
+		hidden, unread := d.hiddenHeader(from, min(at, to))
+		switch {
+		case unread != nil:
+			return unread
+		case hidden >= 0:
+			at, err = hidden, last.lostHeader(hidden)
+		case !isStray && at >= to:
+			d.searched = to
+			return nil
+		case !isStray:
+			err = d.beginFile(at)
+		}
+		d.searched = at
+		if last.mends(err) {
+			err = d.passFault(at, err)
+		}
 		if err != nil {
 			return err
 		}
-		last.stop = at
-		if err := d.join(next); err != nil {
-			return err
-		}
 	}
+}
+
+// beginFile ends a pipe's last file at a header, and adds the file of that header.
+func (d *dadaReader) beginFile(at int64) error {
+	last := &d.files[len(d.files)-1]
+	last.stop = min(last.stop, at)
+	next, err := openDADAFile(last.input, at, d.overrides)
+	if err == nil {
+		err = d.checkJump(next)
+	}
+	if err != nil {
+		return err
+	}
+	return d.join(next)
 }
 
 // join adds a file, if it is a later part of the same observation.
@@ -201,11 +246,15 @@ func (d *dadaReader) checkFollows(before, file dadaFile) error {
 	if shared > file.header.integer("OBS_OVERLAP", 0, 0, math.MaxInt64) || file.offset <= before.offset || !file.pipe && file.end() < before.end() {
 		return file.errorf("by its OBS_OFFSET this file repeats %d bytes of %s; give each part of one observation once, and on a pipe in order", shared, before.label())
 	}
+	lost := d.lost - min(shared, 0)
+	if err := d.checkLost(float64(lost), file.input, "by OBS_OFFSET, %d bytes are missing between these files, far more than they hold", lost); err != nil {
+		return err
+	}
+	d.lost = lost
 	if shared < 0 {
-		d.lost -= shared
 		d.notef("%d bytes are missing between %s and %s, and are a gap", -shared, before.label(), file.label())
 	}
-	return d.checkLost(float64(d.lost), file.input, "by OBS_OFFSET, %d bytes are missing between these files, far more than they hold", d.lost)
+	return nil
 }
 
 // label names the file in a message.

@@ -6,7 +6,6 @@ import (
 	"math"
 	"path/filepath"
 	"slices"
-	"strings"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
@@ -73,7 +72,18 @@ func openGUPPI(r *Recording) (sampleReader, error) {
 	}
 	if second != nil && second.input == first.input && second.size != first.size {
 		g.notef("the first block of %s is left over from another set-up (its BLOCSIZE differs), and is left out", name)
+		first.leaveOutBlock()
 		first, second = second, nil
+	}
+	if second != nil && second.input == first.input && second.packet < first.packet {
+		third, err := g.peek(1)
+		if err != nil {
+			return nil, err
+		}
+		if len(third) > 0 && second.packet < third[0].packet && third[0].packet <= first.packet {
+			g.leaveOutMisdated(*first)
+			first, second = second, nil
+		}
 	}
 	blocks := []guppiBlock{*first}
 	if second != nil {
@@ -103,8 +113,8 @@ func (g *guppiReader) begin(blocks []guppiBlock) error {
 	if g.header.err != nil {
 		return first.errorf("%w", g.header.err)
 	}
-	for _, b := range blocks {
-		if err := g.place(b); err != nil {
+	for i, b := range blocks {
+		if err := g.place(b, blocks[i+1:]); err != nil {
 			return err
 		}
 	}
@@ -177,53 +187,12 @@ func (g *guppiReader) stepBits() int64 {
 	return g.bits * g.Meta.Coding.Values() * int64(g.Meta.Streams())
 }
 
-// guppiConstants are the cards that all the blocks of one signal share.
-var guppiConstants = strings.Fields(`BLOCSIZE OVERLAP OBSFREQ OBSBW OBSNCHAN NPOL NBITS TBIN DATATYPE ENCODING PKTFMT PKTSIZE
-	STT_IMJD STT_SMJD STT_OFFS SRC_NAME TELESCOP`)
-
-// place gives a block its samples' numbers.
-func (g *guppiReader) place(b guppiBlock) error {
-	if key, ok := b.header.differs(g.header, guppiConstants...); ok {
-		return b.errorf("%s is %q in the block at byte %d, but %q at first; ingest different observations, and different recorders' bands, as separate signals",
-			key, b.header.values[key], b.offset, g.header.values[key])
-	}
-	index := g.placed
-	if g.packets != 0 {
-		if index = (b.packet - g.origin) / g.packets; b.packet > g.origin && index*g.packets != b.packet-g.origin {
-			return b.errorf("PKTIDX %d is not a whole number of blocks (%d packets) after the first, %d; if the rise is another, give --header PIPERBLK=N",
-				b.packet, g.packets, g.origin)
-		}
-	}
-	if err := g.checkLost(float64(index-g.placed)*float64(b.size), b.input, "PKTIDX jumps to %d, which would make the signal nearly all gap", b.packet); err != nil {
-		return err
-	}
-	if g.placed > 0 {
-		if last := g.blocks[len(g.blocks)-1]; index <= last.start/g.advance {
-			if g.skipped++; b.input != last.input || g.skipped > g.placed+1 {
-				return b.errorf("PKTIDX %d repeats earlier data; name each file once, or give --header PKTIDX= to take blocks in the order that they lie", b.packet)
-			}
-			g.notef("the block with PKTIDX %d repeats or goes back in time, and is left out", b.packet)
-			return nil
-		}
-	}
-	dropped := b.header.number("NDROP") > 0
-	if dropped {
-		g.notef("the recorder lost packets within some blocks (NDROP); only those that left %d zero bytes in a row are among the gaps", minZeroRun)
-	}
-	holed := dropped || g.header.values["PKTFMT"] == "VDIF" && g.bits != 4
-	g.blocks = append(g.blocks, placedBlock{b.input, b.offset, index * g.advance, holed})
-	if g.placed++; g.survey == nil {
-		return nil
-	}
-	return cmp.Or(g.surveyBlocks(g.blocks[len(g.blocks)-1:]), g.checkCodes())
-}
-
 // reach counts the last block's overlap, which no later block repeats.
 func (g *guppiReader) reach(to int64) (int64, error) {
 	for len(g.files) > 0 && g.blocks[len(g.blocks)-1].start+g.advance < to {
 		b, err := g.next()
 		if b != nil && err == nil {
-			err = g.place(*b)
+			err = g.place(*b, nil)
 		}
 		if err != nil {
 			return 0, err
@@ -275,6 +244,10 @@ func (g *guppiReader) fillFrom(b *batch, block placedBlock, from int64) error {
 		start := row + (from-block.start)*stepBits/8
 		if err := w.fill(b, from, to, func(dst []byte, offset int64) error { return g.readCoded(block, dst, start, offset) }); err != nil {
 			return err
+		}
+		for _, lost := range block.lostWithin(row, row+g.length*stepBits/8) {
+			first, end := 8*(lost.From-row)/stepBits, roundUp(8*(lost.To-row), stepBits)/stepBits
+			b.loseIn(signal.Gap{Stream: w.first, Streams: w.members, From: max(block.start+first, from), To: block.start + end})
 		}
 		if !block.holed {
 			continue

@@ -36,7 +36,7 @@ func isGUPPIAt(in *input, offset int64) (bool, error) {
 	return guppiOpening.Match(cards), err
 }
 
-// readGUPPIHeader returns the cards at an offset and their size with padding, or
+// readGUPPIHeader returns the cards at an offset and their size without padding, or
 // nil if no whole header is there.
 func readGUPPIHeader(in *input, offset int64, o Overrides) (*fields, int64, error) {
 	if found, err := isGUPPIAt(in, offset); !found {
@@ -59,9 +59,6 @@ func readGUPPIHeader(in *input, offset int64, o Overrides) (*fields, int64, erro
 		cards = cards[guppiCard:]
 		if strings.HasPrefix(card, "END     ") {
 			maps.Copy(f.values, o.header())
-			if f.number("DIRECTIO") != 0 {
-				size = roundUp(size, directIOAlign)
-			}
 			return f, size, nil
 		}
 		if card[8] != '=' {

@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
+	"github.com/kestrel-ridge/chirpdb/internal/base/spool/intake"
 )
 
 // input lets a file and a pipe be read alike, by offset. A pipe keeps what has
@@ -25,8 +26,13 @@ type input struct {
 	pipe     bool
 	stream   Stream // a pipe's bytes
 	ended    bool
-	pages    []*memory.Buffer // a pipe's bytes, after those of the pages released
+	pages    []*memory.Buffer // a pipe's bytes, after those of the pages released; nil for one that is forgotten
 	released int64
+
+	// The rest is for a pipe that comes from a spool.
+	spooled, cutOff bool
+	lost            intake.Stretches
+	passed          Account
 }
 
 const pageBytes = 1 << 20
@@ -82,8 +88,14 @@ func (in *input) reach(end int64) (int64, error) {
 		}
 		n, err := in.stream(in.pages[len(in.pages)-1].Bytes[in.size%pageBytes:], in.size)
 		in.size += int64(n)
-		if in.ended = errors.Is(err, io.EOF); err != nil && !in.ended {
-			return 0, err
+		switch {
+		case errors.Is(err, io.EOF):
+			in.ended = true
+		case errors.Is(err, intake.ErrLost):
+			in.lost.Add(intake.Stretch{From: in.size - int64(n), To: in.size})
+			in.forget(max(in.lost[len(in.lost)-1].From, in.size-pageBytes), in.size)
+		case err != nil:
+			return 0, streamError{err}
 		}
 	}
 	return min(end, in.size), nil
@@ -92,8 +104,20 @@ func (in *input) reach(end int64) (int64, error) {
 // release lets a pipe forget the bytes before offset.
 func (in *input) release(offset int64) {
 	for ; len(in.pages) > 0 && (in.released+1)*pageBytes <= offset; in.released++ {
-		in.pages[0].Release()
+		if in.pages[0] != nil {
+			in.pages[0].Release()
+		}
 		in.pages = in.pages[1:]
+	}
+}
+
+// forget frees the pages of a pipe that lie wholly within some bytes, of which no batch has any. They then read as zeros.
+func (in *input) forget(from, to int64) {
+	for page := max(roundUp(from, pageBytes)/pageBytes, in.released); in.pipe && (page+1)*pageBytes <= min(to, in.size); page++ {
+		if held := in.pages[page-in.released]; held != nil {
+			held.Release()
+			in.pages[page-in.released] = nil
+		}
 	}
 }
 
@@ -108,8 +132,13 @@ func (in *input) close() error {
 func (in *input) read(dst []byte, offset int64) error {
 	if in.pipe {
 		for len(dst) > 0 {
-			n := copy(dst, in.pages[offset/pageBytes-in.released].Bytes[offset%pageBytes:])
-			dst, offset = dst[n:], offset+int64(n)
+			n := min(int64(len(dst)), pageBytes-offset%pageBytes)
+			if page := in.pages[offset/pageBytes-in.released]; page != nil {
+				copy(dst, page.Bytes[offset%pageBytes:])
+			} else {
+				clear(dst[:n])
+			}
+			dst, offset = dst[n:], offset+n
 		}
 		return nil
 	}

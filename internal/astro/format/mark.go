@@ -2,12 +2,14 @@ package format
 
 import (
 	"math"
+	"slices"
 )
 
 // This file lets a pipe whose bytes are kept elsewhere be read again from some batch on, though most of those before it are gone.
 // The new reader opens the pipe's first bytes as the old one did, skips ahead, and is told what the old one learnt in between.
 
 // Stream reads some of a pipe's bytes at an offset, waiting until there are any. After the last it returns io.EOF.
+// For bytes that are lost it gives zeros, with intake.ErrLost.
 type Stream func(p []byte, at int64) (int, error)
 
 // Mark is a batch at which a Stream can be resumed. It is stored, so later releases must still read it. The zero Mark is the start.
@@ -22,25 +24,9 @@ type Mark struct {
 	GUPPI guppiMark `json:"guppi,omitzero"`
 	VDIF  vdifMark  `json:"vdif,omitzero"`
 	NPY   npyMark   `json:"npy,omitzero"`
-}
 
-// OpenStream reads a pipe's headers, and then goes to a Mark that it had with the same overrides.
-func OpenStream(name string, stream Stream, overrides Overrides, m Mark) (*Recording, error) {
-	in := &input{name: name, pipe: true, stream: stream}
-	r := &Recording{overrides: overrides, Pipe: true, inputs: []*input{in}}
-	err := r.readHeaders()
-	r.head = roundUp(in.size, pageBytes) + pageBytes // how far a reader looks depends a little on how the bytes arrive
-	if err == nil && m.Sample > 0 {
-		r.head, r.next = m.Head, m.Sample
-		if err = in.skip(m.From, m.Size); err == nil {
-			err = r.samples.resume(m)
-		}
-	}
-	if err != nil {
-		r.Close()
-		return nil, err
-	}
-	return r, nil
+	// Survey is nil if the coding was stated, or the mark is release 0.5.0's. The coding is then trusted.
+	Survey *surveyMark `json:"survey,omitempty"`
 }
 
 // Mark returns that of the batch which has just been read from some sample on. One near either end of the pipe has none.
@@ -54,15 +40,37 @@ func (r *Recording) Mark(sample int64) (m Mark, ok bool) {
 	return m, sample > 0 && m.From > m.Head
 }
 
-// skip makes a pipe hold bytes [from, to), where from begins a page.
+// skip makes a pipe hold bytes [from, to), where from begins a page. It may end sooner, if it has been cut at a Break since.
 func (in *input) skip(from, to int64) error {
 	in.release(math.MaxInt64)
 	in.released, in.size, in.ended = from/pageBytes, from, false
-	end, err := in.reach(to)
-	if err == nil && end < to {
-		return in.errorf("it ends at byte %d, though %d had been read", end, to)
-	}
+	_, err := in.reach(to)
 	return err
+}
+
+// surveyMark has a survey's counts for each place of a value, and what it has no doubt of.
+type surveyMark struct {
+	Counts    [][256]float64 `json:"counts"`
+	Offset    bool           `json:"offset,omitempty"`
+	Twos      bool           `json:"twos,omitempty"`
+	BigEndian bool           `json:"big_endian,omitempty"`
+}
+
+func (s *codeSurvey) mark() *surveyMark {
+	if s == nil {
+		return nil
+	}
+	return &surveyMark{slices.Clone(s.total[:max(s.bits/8, 1)]), s.plain.offset, s.plain.twos, s.plain.bigEndian}
+}
+
+// resumed returns the survey as it was at a mark. One that began afresh would judge the coding by a few batches, which interference may fill.
+func (s *codeSurvey) resumed(m *surveyMark) *codeSurvey {
+	if s == nil || m == nil {
+		return nil
+	}
+	copy(s.total[:], m.Counts)
+	s.plain = look{m.Offset, m.Twos, m.BigEndian}
+	return s
 }
 
 type dadaMark struct {
@@ -75,6 +83,8 @@ type dadaPlace struct {
 	Start  int64 `json:"start"`
 	Stop   int64 `json:"stop"`
 	Offset int64 `json:"offset"`
+	// Size is the file's FILE_SIZE, or 0.
+	Size int64 `json:"size,omitempty"`
 }
 
 // mark lists the files that the pipe still holds, and one before them, whose end may begin a gap.
@@ -83,9 +93,9 @@ func (d *dadaReader) mark(m *Mark) {
 	for first > 0 && d.files[first].stop > m.From {
 		first--
 	}
-	m.DADA = dadaMark{Lost: d.lost, Searched: d.searched}
+	m.DADA, m.Survey = dadaMark{Lost: d.lost, Searched: d.searched}, d.survey.mark()
 	for _, f := range d.files[first:] {
-		m.DADA.Files = append(m.DADA.Files, dadaPlace{f.start, f.stop, f.offset})
+		m.DADA.Files = append(m.DADA.Files, dadaPlace{f.start, f.stop, f.offset, f.stated})
 	}
 }
 
@@ -93,8 +103,9 @@ func (d *dadaReader) mark(m *Mark) {
 func (d *dadaReader) resume(m Mark) error {
 	f := d.files[0]
 	d.files, d.lost, d.searched, d.surveyed = nil, m.DADA.Lost, m.DADA.Searched, m.DADA.Searched
+	d.survey = d.survey.resumed(m.Survey)
 	for _, place := range m.DADA.Files {
-		f.start, f.stop, f.offset = place.Start, place.Stop, place.Offset
+		f.start, f.stop, f.offset, f.stated = place.Start, place.Stop, place.Offset, place.Size
 		d.files = append(d.files, f)
 	}
 	return nil
@@ -114,7 +125,7 @@ type guppiPlace struct {
 }
 
 func (g *guppiReader) mark(m *Mark) {
-	m.GUPPI = guppiMark{Placed: g.placed, Skipped: g.skipped, Offset: g.offset}
+	m.GUPPI, m.Survey = guppiMark{Placed: g.placed, Skipped: g.skipped, Offset: g.offset}, g.survey.mark()
 	for _, b := range g.blocks {
 		m.GUPPI.Blocks = append(m.GUPPI.Blocks, guppiPlace{b.offset, b.start, b.holed})
 	}
@@ -122,6 +133,7 @@ func (g *guppiReader) mark(m *Mark) {
 
 func (g *guppiReader) resume(m Mark) error {
 	g.blocks, g.placed, g.skipped, g.offset = nil, m.GUPPI.Placed, m.GUPPI.Skipped, m.GUPPI.Offset
+	g.survey = g.survey.resumed(m.Survey)
 	for _, b := range m.GUPPI.Blocks {
 		g.blocks = append(g.blocks, placedBlock{g.inputs[0], b.Offset, b.Start, b.Holed})
 	}
@@ -148,6 +160,7 @@ func (v *vdifReader) mark(m *Mark) {
 func (v *vdifReader) resume(m Mark) error {
 	was, t := m.VDIF, &v.tally
 	v.chunks, v.unjudged, v.scanned, v.tail, t.topNumber = nil, nil, was.From, was.Before, was.TopNumber
+	v.framedTo = was.From + v.model.frameBytes() // the chunk may begin within a frame
 	for v.scanned < was.Scanned && !v.complete {
 		if err := v.scanPipe(); err != nil {
 			return err

@@ -36,7 +36,7 @@ func trimmed(content []byte, m Mark) Stream {
 
 // readFrom describes each batch from a mark on, and returns their marks as they are stored.
 func readFrom(t *testing.T, content []byte, o Overrides, m Mark, batch int64) (batches []string, marks []Mark) {
-	r, err := OpenStream("a pipe", trimmed(content, m), o, m)
+	r, err := OpenSpool("a pipe", Spool{Read: trimmed(content, m)}, o, m)
 	if err != nil {
 		t.Fatalf("at %+v: %v", m, err)
 	}

@@ -138,6 +138,9 @@ func (n *npyReader) parse() error {
 	if descr == nil || order == nil || shape == nil || int64(len(head)) != n.headerSize {
 		return n.errorf("the .npy header is damaged or describes records; save a plain array with numpy.save")
 	}
+	if n.hasLost(0, n.headerSize) {
+		return n.lostHeader(0)
+	}
 	if err := n.readDescription(head); err != nil {
 		return err
 	}
@@ -221,16 +224,24 @@ func (n *npyReader) reach(to int64) (int64, error) {
 	past := to > n.length
 	to = min(to, n.length)
 	end, err := n.input.reach(n.headerSize + min(to, 1<<62/n.stepBytes())*n.stepBytes())
-	if got := (end - n.headerSize) / n.stepBytes(); err == nil && got < to {
-		err = n.errorf("the array should have %d samples but ends after %d; check that it was copied completely", n.length, got)
-	}
-	if err != nil || !past {
-		return to, err
+	got := (end - n.headerSize) / n.stepBytes()
+	switch {
+	case err != nil:
+		return 0, err
+	case got < to && n.cutOff:
+		n.notef("the array was to have %d samples, and its pipe was cut off after %d", n.length, got)
+		return got, nil
+	case got < to:
+		return 0, n.errorf("the array should have %d samples but ends after %d; check that it was copied completely", n.length, got)
+	case !past:
+		return to, nil
 	}
 	more, err := n.peek(end, int64(len(npyGaps)))
 	switch {
 	case string(more) == npyGaps && n.pipe:
 		return 0, n.errorf("the array's gaps are listed after it, too late for a pipe; name the file")
+	case len(more) > 0 && n.spooled:
+		return 0, n.breakAt(end, n.errorf("it goes on after its array, and a pipe holds only one"))
 	case string(more) != npyGaps && len(more) > 0:
 		n.notef("%s goes on after its array, and the rest is left out; if that is more arrays, save each to a file of its own", n.name)
 	}
@@ -243,11 +254,18 @@ func (n *npyReader) fill(b *batch) error {
 	b.gaps = signal.ClipGaps(nil, n.gaps, exported.GapBounds(b.from, b.to))
 	if !n.fortran {
 		n.release(n.headerSize + b.from*n.stepBytes())
+		for _, lost := range n.lostWithin(n.headerSize+b.from*n.stepBytes(), n.headerSize+b.to*n.stepBytes()) {
+			b.lose((lost.From-n.headerSize)/n.stepBytes(), roundUp(lost.To-n.headerSize, n.stepBytes())/n.stepBytes())
+		}
 		read := n.readCoded
 		if n.levels != nil {
 			read = func(dst []byte, offset int64) error { return n.readTwoBits(dst, offset, b.gaps) }
 		}
-		if err := byChannel(*n.meta).fill(b, 0, b.to, read); err != nil || b.to < n.length {
+		err := byChannel(*n.meta).fill(b, 0, b.to, read)
+		for i := 0; n.spooled && i < len(b.gaps); i++ { // a sample may have lost only some of its bytes
+			b.clear(b.gaps[i])
+		}
+		if err != nil || b.to < n.length {
 			return err
 		}
 		return n.refuseIfAllTiny()

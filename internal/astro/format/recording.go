@@ -173,8 +173,8 @@ func (r *Recording) Read(dst []byte, from, to int64) (n int64, gaps []signal.Gap
 	if err := r.samples.fill(b); err != nil {
 		return 0, nil, err
 	}
-	if stream, sample, found := b.notFinite(); found {
-		return 0, nil, r.inputs[0].errorf("sample %d of stream %d is NaN or infinite, and would spoil a whole transform; replace such values with 0", sample, stream)
+	if err := r.settle(b); err != nil {
+		return 0, nil, err
 	}
 	return to - from, b.gaps, nil
 }

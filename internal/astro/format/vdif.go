@@ -38,6 +38,8 @@ type vdifReader struct {
 	tail        stamp      // of the frame before that chunk
 	scanned     int64      // bytes indexed
 	delivered   stamp      // how far a pipe has been read
+	framedTo    int64      // where a pipe's last frame ends
+	barrenFrom  int64      // where the chunks begin that have had no sample since, or 0
 }
 
 func openVDIF(r *Recording) (sampleReader, error) {
@@ -119,7 +121,10 @@ func (v *vdifReader) checkIndex() error {
 			return in.errorf("thread %d began after the pipe's streams were settled; record to a file and ingest that, or leave it out with --threads", thread)
 		}
 	}
-	if err := cmp.Or(v.checkSetups(), v.checkHeaderRate()); err != nil {
+	if err := v.checkSetups(); err != nil {
+		return v.breakAtFirst(v.changesSetup, err)
+	}
+	if err := v.checkHeaderRate(); err != nil {
 		return err
 	}
 	if v.end = v.last; v.complete {
@@ -127,8 +132,15 @@ func (v *vdifReader) checkIndex() error {
 		v.TrailingGap = (v.step(v.end) - v.step(v.last)) * v.length
 	}
 	expected := float64(v.steps()) * float64(v.threads)
-	return v.checkLost((expected-float64(v.tally.frames))*float64(v.model.frameBytes()), in,
+	if !v.complete { // a frame that is ahead may yet prove misdated
+		expected = float64(v.step(max(v.clock(), v.origin))+1) * float64(v.threads)
+	}
+	err := v.checkLost((expected-float64(v.tally.frames))*float64(v.model.frameBytes()), in,
 		"the frames' times span %.0f frames but only %d are there, so the recording is corrupted, has a long pause, or has a lower --sample-rate", expected, v.tally.frames)
+	if in.mends(err) {
+		return v.breakAtFirst(v.followsPause(), err)
+	}
+	return err
 }
 
 func (v *vdifReader) step(s stamp) int64 {
@@ -145,7 +157,7 @@ func (v *vdifReader) steps() int64 { return v.step(v.end) + 1 }
 
 func (v *vdifReader) reach(to int64) (int64, error) {
 	end := v.stamp((to + v.length - 1) / v.length)
-	for !v.complete && (len(v.chunks) < vdifPipeSlack || v.chunks[len(v.chunks)-vdifPipeSlack].reached < end) {
+	for !v.complete && (len(v.chunks) < vdifPipeSlack || v.chunks[len(v.chunks)-vdifPipeSlack].clock < end) {
 		if err := cmp.Or(v.scanPipe(), v.checkIndex()); err != nil {
 			return 0, err
 		}
@@ -194,6 +206,10 @@ func (v *vdifReader) lineUp(lines []byte, first, steps int64) ([]bool, map[int64
 	}
 	present, masks := make([]bool, int64(v.threads)*steps), map[int64]vdifMask{}
 	payload := int64(len(lines) / len(present))
+	var claims *vdifClaims
+	if v.inputs[0].spooled {
+		claims = &vdifClaims{held: make([]vdifClaim, len(present))}
+	}
 	for i := 0; i < len(chunks) && chunks[i].pending < to; i++ {
 		if chunks[i].first >= to || chunks[i].last < from {
 			continue
@@ -205,12 +221,17 @@ func (v *vdifReader) lineUp(lines []byte, first, steps int64) ([]bool, map[int64
 				}
 				at := int64(v.slots[frame.thread]-1)*steps + v.step(frame.stamp) - first
 				place := lines[at*payload:][:payload]
-				if present[at] && !bytes.Equal(place, frame.payload) {
+				conflict := present[at] && !bytes.Equal(place, frame.payload)
+				if conflict && claims == nil {
 					return chunks[i].errorf("thread %d has two different frames numbered %d in one second; the recording is corrupted, or mixes two stations",
 						frame.thread, frame.stamp.number())
 				}
+				if claims != nil && !claims.admit(v, at, v.claimOf(&chunks[i], found.valid, index), conflict) {
+					continue
+				}
 				copy(place, frame.payload)
 				present[at] = true
+				delete(masks, at)
 				if v.model.extension() == 4 {
 					if mask := parseVDIF(frame.header).mask(); mask.invalid != 0 {
 						masks[at] = mask
@@ -222,6 +243,9 @@ func (v *vdifReader) lineUp(lines []byte, first, steps int64) ([]bool, map[int64
 		if err != nil {
 			return nil, nil, err
 		}
+	}
+	if claims != nil {
+		claims.withdrawDoubtful(v, present, masks)
 	}
 	for at, there := range present {
 		if place := lines[int64(at)*payload:][:payload]; !there {

@@ -61,6 +61,7 @@ func (v *vdifReader) judgeLone(c *vdifChunk, before, after stamp, otherEnds func
 		}
 	}
 	c.lone = nil
+	slices.Sort(c.misdated)
 }
 
 // believable reports whether a frame's time fits those on each side of it.

@@ -31,6 +31,7 @@ type vdifChunk struct {
 	// the earliest in this or a later one. Both rise, so they can be searched.
 	reached, pending stamp
 	before           stamp  // on a pipe, of the valid frame that lies before it
+	median, clock    stamp  // on a pipe, of its own frames, and as far as it and those before it bear out
 	held             []byte // the bytes themselves and their margin, if they came on a pipe
 
 	head, tail stamp       // of the valid frames that lie first and last, or noStamp
@@ -70,7 +71,17 @@ func (v *vdifReader) withFrames(c *vdifChunk, use func(vdifFrames) error) error 
 			}
 		}
 	}
-	return use(v.frames(data, c.size, c.spacing))
+	found := v.frames(data, c.size, c.spacing)
+	if c.hasLost(c.offset, c.offset+int64(len(data))) {
+		found.valid = slices.DeleteFunc(found.valid, func(f vdifFrame) bool {
+			from, to := c.bytesOf(f)
+			if c.hasLost(from, to) {
+				c.leaveOut(from, to)
+			}
+			return c.hasLost(from, to)
+		})
+	}
+	return use(found)
 }
 
 // scan finds a chunk's times, and adds the rest of what it finds to the tally. It leaves lone frames to be judged.
@@ -82,13 +93,16 @@ func (v *vdifReader) scan(c *vdifChunk) error {
 		}
 		v.tallying.Lock()
 		defer v.tallying.Unlock()
+		if v.Pipe {
+			v.account(c, found)
+		}
 		lone := c.lone
 		for i, frame := range found.valid {
 			if len(lone) > 0 && lone[0].index == i {
 				lone = lone[1:]
-				continue
+			} else if _, stray := slices.BinarySearch(c.misdated, i); !stray {
+				v.count(c, frame.stamp, parseVDIF(frame.header))
 			}
-			v.count(c, frame.stamp, parseVDIF(frame.header))
 		}
 		for _, h := range found.invalid {
 			at := v.stampOf(h)
@@ -199,6 +213,9 @@ func (v *vdifReader) scanPipe() error {
 	}
 	if len(data) == 0 {
 		v.addUnjudged(noStamp)
+		for i := max(0, len(v.chunks)-vdifPipeSlack); i < len(v.chunks); i++ {
+			v.leaveOutEarly(i, max(v.clock(), v.tail))
+		}
 		v.finishScan()
 		return nil
 	}
@@ -223,13 +240,16 @@ func (v *vdifReader) addUnjudged(after stamp) {
 	}
 	c.before = v.tail
 	v.judgeLone(c, c.before, after, func() []stamp { return nil })
-	if v.unjudged, v.tail = nil, c.tail; c.empty() {
+	v.unjudged, v.tail = nil, c.tail
+	v.leaveOutUnplaced(c)
+	if c.empty() {
 		return
 	}
-	if c.first < v.delivered {
-		v.notef("some frames came too late on the pipe to be placed, and are left out")
-	}
+	c.clock = max(v.clock(), min(c.median, c.before))
 	v.add(*c)
+	if judged := len(v.chunks) - 1 - vdifPipeSlack; judged >= 0 {
+		v.leaveOutEarly(judged, c.clock)
+	}
 }
 
 func (v *vdifReader) finishScan() {

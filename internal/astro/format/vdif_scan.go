@@ -3,6 +3,8 @@ package format
 import (
 	"bytes"
 	"slices"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/spool/intake"
 )
 
 // This file finds the usable frames in a run of bytes. A frame is usually where
@@ -13,6 +15,7 @@ type vdifFrame struct {
 	stamp   stamp
 	header  []byte
 	payload []byte
+	at      int64 // among the bytes that were searched
 }
 
 // reachOfTear is how far from a torn frame's start the next header may end.
@@ -29,6 +32,11 @@ type vdifFrames struct {
 	// lost counts those frames, and any whose headers are lost too. lostBetween counts the ones between valid frames.
 	lost, lostBetween int64
 	framed            int64 // bytes in frames of the recording, valid or not
+	// junk has the bytes that are neither such frames nor fill, and end is where the last frame ends.
+	junk []intake.Stretch
+	end  int64
+	// others holds the headers of the valid frames that have another shape.
+	others []vdifHeader
 }
 
 // frames returns the frames that begin in the first size bytes of data.
@@ -50,6 +58,9 @@ func (v *vdifReader) frames(data []byte, size int64, spacing *vdifSpacing) (foun
 			if bytes.HasPrefix(rest, vdifFill) {
 				found.lost += (min(skipped, size-at) + v.model.frameBytes() - 1) / v.model.frameBytes()
 			}
+			if junk := rest[:min(skipped, size-at)]; !isFillOrZeros(junk) {
+				found.junk = append(found.junk, intake.Stretch{From: at, To: at + int64(len(junk))})
+			}
 			at += skipped
 			continue
 		}
@@ -57,7 +68,7 @@ func (v *vdifReader) frames(data []byte, size int64, spacing *vdifSpacing) (foun
 		filled := bytes.HasPrefix(payload, vdifFill) || bytes.HasSuffix(payload, vdifFill)
 		switch {
 		case h.sameShape(v.model) && !filled:
-			if found.valid = append(found.valid, vdifFrame{h.thread(), v.stampOf(h), rest[:h.size()], payload}); len(found.valid) == 1 {
+			if found.valid = append(found.valid, vdifFrame{h.thread(), v.stampOf(h), rest[:h.size()], payload, at}); len(found.valid) == 1 {
 				lostFirst = found.lost
 			}
 			found.lostBetween = found.lost - lostFirst
@@ -66,10 +77,19 @@ func (v *vdifReader) frames(data []byte, size int64, spacing *vdifSpacing) (foun
 			found.lost++
 		case h.invalid() || filled:
 			found.lost++
+		default:
+			found.others = append(found.others, h)
 		}
 		at, found.framed = at+length+added, found.framed+length
+		found.end = at
 	}
 	return found
+}
+
+// isFillOrZeros reports whether some bytes only repeat the word of fill, from any of its bytes on, or zero.
+func isFillOrZeros(data []byte) bool {
+	word := data[:min(len(data), 4)]
+	return bytes.Equal(data[len(word):], data[:len(data)-len(word)]) && (bytes.Contains(vdifFill, word) || bytes.Count(word, []byte{0}) == len(word))
 }
 
 // known reports whether h is a header of the recording, even if marked invalid

@@ -43,6 +43,17 @@ func Readable(file *os.File) (bool, error) {
 	return ready > 0, nil
 }
 
+// Drained reports whether a pipe is empty and has no writer.
+func Drained(file *os.File) bool {
+	poll := []unix.PollFd{{Events: unix.POLLIN}}
+	err := control(file, func(fd int) (err error) {
+		poll[0].Fd = int32(fd) //nolint:gosec // A descriptor is small.
+		_, err = unix.Poll(poll, 0)
+		return err
+	})
+	return err == nil && poll[0].Revents == unix.POLLHUP
+}
+
 // control calls use with a file's descriptor, which stays open meanwhile.
 func control(file *os.File, use func(fd int) error) error {
 	raw, err := file.SyscallConn()

@@ -2,31 +2,104 @@ package disk
 
 import (
 	"errors"
+	"io"
 	"os"
 
 	"golang.org/x/sys/unix"
 )
 
+const pipeBytes = 1 << 20
+
 // WidenPipe asks for a pipe of 1 MiB, so that its writer can go on while its reader is busy. If that is refused, reading is only slower.
 func WidenPipe(file *os.File) {
-	_ = control(file, func(fd int) error { _, err := unix.FcntlInt(uintptr(fd), unix.F_SETPIPE_SZ, 1<<20); return err }) //nolint:gosec // A descriptor is not negative.
+	_ = control(file, func(fd int) error { _, err := unix.FcntlInt(uintptr(fd), unix.F_SETPIPE_SZ, pipeBytes); return err }) //nolint:gosec // A descriptor is not negative.
 }
 
-// Splice moves at most n bytes from a Readable pipe to the end of a file, and none if the pipe has ended. Whether it fails or the
-// process is killed, each byte is in one or the other. It returns errors.ErrUnsupported if these two files need a read and a write.
-func Splice(file, pipe *os.File, n int) (moved int, _ error) {
-	err := control(pipe, func(from int) error {
-		return control(file, func(to int) error {
-			count, err := unix.Splice(from, nil, to, nil, n, 0)
-			for errors.Is(err, unix.EINTR) {
-				count, err = unix.Splice(from, nil, to, nil, n, 0)
-			}
-			moved = max(int(count), 0)
-			return err
-		})
-	})
-	if errors.Is(err, unix.EINVAL) || errors.Is(err, unix.EPERM) { // the latter from a container's filter
-		return 0, errors.ErrUnsupported
+// Tap shows a pipe's bytes before they leave it. So a process that is killed loses none that it had yet to write elsewhere.
+// It holds no lock on the pipe between calls, as a splice to a file would for as long as the disk took.
+type Tap struct {
+	pipe *os.File
+	// copies is a pipe of the tap's own, and null is /dev/null. They are -1 if they could not be opened.
+	copies [2]int
+	null   int
+	// shown says that the last Peek left its bytes in the pipe.
+	shown bool
+}
+
+// NewTap returns a Tap, which the caller must close.
+func NewTap(pipe *os.File) *Tap {
+	t := &Tap{pipe: pipe, copies: [2]int{-1, -1}, null: -1}
+	if unix.Pipe2(t.copies[:], unix.O_CLOEXEC) == nil {
+		_, _ = unix.FcntlInt(uintptr(t.copies[1]), unix.F_SETPIPE_SZ, pipeBytes) //nolint:gosec // A descriptor is not negative.
+		t.null, _ = unix.Open(os.DevNull, unix.O_WRONLY|unix.O_CLOEXEC, 0)
 	}
-	return moved, err
+	return t
+}
+
+// Peek returns the next bytes of a Readable file, or io.EOF. They stay in a pipe or a socket until Pass is called.
+func (t *Tap) Peek(p []byte) (n int, err error) {
+	err = control(t.pipe, func(fd int) error {
+		copied, err := unix.Tee(fd, t.copies[1], len(p), unix.SPLICE_F_NONBLOCK)
+		if err == nil {
+			n = int(copied)
+			return readAll(t.copies[0], p[:n])
+		}
+		if !errors.Is(err, unix.EAGAIN) && !errors.Is(err, unix.EINTR) {
+			n, _, err = unix.Recvfrom(fd, p, unix.MSG_PEEK|unix.MSG_DONTWAIT)
+		}
+		return err
+	})
+	t.shown = err == nil
+	switch {
+	case errors.Is(err, unix.EAGAIN) || errors.Is(err, unix.EINTR):
+		return 0, nil
+	case err != nil: // it is a device
+		return t.pipe.Read(p)
+	case n == 0:
+		return 0, io.EOF
+	}
+	return n, nil
+}
+
+// Pass takes the n bytes that Peek has just returned out of the pipe.
+func (t *Tap) Pass(n int) error {
+	if !t.shown {
+		return nil
+	}
+	return control(t.pipe, func(fd int) error {
+		for n > 0 {
+			moved, err := unix.Splice(fd, nil, t.null, nil, n, unix.SPLICE_F_NONBLOCK)
+			if err != nil || moved == 0 {
+				return readAll(fd, make([]byte, n))
+			}
+			n -= int(moved)
+		}
+		return nil
+	})
+}
+
+// readAll fills p with bytes that are known to wait.
+func readAll(fd int, p []byte) error {
+	for len(p) > 0 {
+		n, err := unix.Read(fd, p)
+		switch {
+		case errors.Is(err, unix.EINTR):
+		case err != nil:
+			return err
+		case n == 0:
+			return io.ErrUnexpectedEOF
+		default:
+			p = p[n:]
+		}
+	}
+	return nil
+}
+
+// Close leaves the pipe open.
+func (t *Tap) Close() {
+	for _, fd := range []int{t.copies[0], t.copies[1], t.null} {
+		if fd >= 0 {
+			unix.Close(fd)
+		}
+	}
 }

@@ -2,13 +2,22 @@
 
 package disk
 
-import (
-	"errors"
-	"os"
-)
+import "os"
 
 // WidenPipe does nothing on this system.
 func WidenPipe(*os.File) {}
 
-// Splice is unsupported on this system.
-func Splice(_, _ *os.File, _ int) (int, error) { return 0, errors.ErrUnsupported }
+// Tap reads a pipe. On this system its bytes leave it at once.
+type Tap struct{ pipe *os.File }
+
+// NewTap returns a Tap.
+func NewTap(pipe *os.File) *Tap { return &Tap{pipe} }
+
+// Peek returns the next bytes of a Readable file, or io.EOF.
+func (t *Tap) Peek(p []byte) (int, error) { return t.pipe.Read(p) }
+
+// Pass does nothing on this system.
+func (*Tap) Pass(int) error { return nil }
+
+// Close does nothing on this system.
+func (*Tap) Close() {}

@@ -167,7 +167,9 @@ func follow(v, base *version.Record, r api.IngestRequest, roster *replica.Roster
 	if key := cmp.Or(otherOrigin(base.Meta, r.Meta), unremoved(base.Meta, r)); key != "" {
 		return errs.Invalid.Errorf("the new samples have %s %.60q, but %s has %.60q: ingest them under another name, or if theirs is wrong, give --header %[1]s=%.60[4]q", key, r.Meta.Header[key], base.Ref(), base.Header[key])
 	}
-	missing, err := missingBefore(base, r.Meta)
+	known := r.Meta
+	known.Samples = cmp.Or(known.Samples, min(max(r.LeastSamples, 0), maxSamples/int64(known.Streams())))
+	missing, err := missingBefore(base, known)
 	if err != nil {
 		return err
 	}

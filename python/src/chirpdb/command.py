@@ -6,7 +6,8 @@ import os
 import subprocess
 import threading
 import warnings
-from collections.abc import Iterable, Mapping, Sequence
+import weakref
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from subprocess import PIPE
 from typing import IO, Any
 
@@ -14,9 +15,28 @@ import numpy as np
 
 from . import errors, units
 from .cluster import Cluster
+from .origin import origin_of, privacy_of
 
 # The options that the command spells otherwise.
 FLAGS = {"freq_mhz": "freq", "bw_mhz": "bw", "sample_rate_hz": "sample-rate", "from_": "from"}
+
+# A command ends only when every copy of its input's pipe is closed. So a process that forks must not leave one to its
+# child, and must not fork while it has the command's own ends of the pipes open.
+_inputs: weakref.WeakSet[IO[bytes]] = weakref.WeakSet()
+_starting = threading.Lock()
+
+
+def _let_go_of_inputs() -> None:
+    """In a child, make each pipe's descriptor lead nowhere. Closing it would let its file close another's later."""
+    _starting.release()
+    for pipe in list(_inputs):
+        if not pipe.closed:
+            nowhere = os.open(os.devnull, os.O_WRONLY)
+            os.dup2(nowhere, pipe.fileno(), inheritable=False)
+            os.close(nowhere)
+
+
+os.register_at_fork(before=_starting.acquire, after_in_parent=_starting.release, after_in_child=_let_go_of_inputs)
 
 
 def run_command(
@@ -38,6 +58,7 @@ def run_command(
 def pipe_to_ingest(cluster: Cluster, name: str, chunks: Iterable[Any], options: Mapping[str, Any]) -> Any:
     """Write some buffers to `chirpdb ingest`, which spools them. Its notes become warnings as they come."""
     lines: list[str] = []
+    options = {**options, "unknown_origin": True}  # bytes may be an array's too
     with _start(cluster, "ingest", [name, "-"], options, group=0) as command:  # so that Ctrl-C reaches it once
         assert command.stdin
         assert command.stdout
@@ -51,7 +72,7 @@ def pipe_to_ingest(cluster: Cluster, name: str, chunks: Iterable[Any], options: 
         listener = threading.Thread(target=listen, daemon=True)
         listener.start()
         try:
-            failure = _feed(command.stdin, chunks)
+            failure = _feed(command.stdin, _vetted(chunks, cluster, options))
             printed = command.stdout.read()
             command.wait()
         except BaseException as interruption:
@@ -65,6 +86,20 @@ def pipe_to_ingest(cluster: Cluster, name: str, chunks: Iterable[Any], options: 
     finally:
         if failure:
             raise failure
+
+
+def _vetted(chunks: Iterable[Any], cluster: Cluster, options: Mapping[str, Any]) -> Iterator[Any]:
+    """Yield the chunks, and refuse one that `Client.ingest` would refuse, or would keep more private."""
+    public = set()
+    for chunk in chunks:
+        if np.ma.is_masked(chunk):
+            raise errors.Invalid("a chunk has masked values: say what they are, as with chunk.filled(0)")
+        source = origin_of(chunk).signal if isinstance(chunk, np.ndarray) else None
+        if source is not None and options.get("project") is None and (source._cluster.id, source.ref) not in public:
+            if privacy_of([source], cluster).get("private_origin"):
+                raise errors.Invalid(f"a chunk is from {source.ref}, which may be private in its cluster: give project=")
+            public.add((source._cluster.id, source.ref))
+        yield chunk
 
 
 def _feed(pipe: IO[bytes], chunks: Iterable[Any]) -> Exception | None:
@@ -94,7 +129,11 @@ def _start(
     ]
     command = [os.environ.get("CHIRPDB_COMMAND", "chirpdb"), verb, "--json", *flags, "--", *arguments]
     try:
-        return subprocess.Popen(command, stdin=PIPE, stdout=PIPE, stderr=PIPE, process_group=group)
+        with _starting:
+            started = subprocess.Popen(command, stdin=PIPE, stdout=PIPE, stderr=PIPE, process_group=group)
+            assert started.stdin
+            _inputs.add(started.stdin)
+        return started
     except FileNotFoundError:
         raise errors.NotFound(
             f"{verb} needs the command {command[0]}: put it on the PATH, or set CHIRPDB_COMMAND to its path"

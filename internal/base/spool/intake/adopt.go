@@ -1,7 +1,6 @@
 package intake
 
 import (
-	"bytes"
 	"errors"
 	"io"
 	"os"
@@ -16,7 +15,7 @@ import (
 // ErrBusy says that another process has a spool.
 var ErrBusy = errs.Conflict.Errorf("another command is at work on it")
 
-// List returns the directories of this user's spools in root, oldest first.
+// List returns the directories of this user's spools in root, in the order in which their first bytes came.
 func List(root string) (dirs []string) {
 	entries, _ := os.ReadDir(root) // Take says if it is of no use
 	for _, e := range entries {
@@ -29,63 +28,63 @@ func List(root string) (dirs []string) {
 	return dirs
 }
 
-// Record returns a spool's record. It may change unless the caller has adopted the spool.
-func Record(dir string) ([]byte, error) { return os.ReadFile(filepath.Join(dir, recordName)) }
-
 // Is reports whether a path is a spool's directory.
 func Is(path string) bool {
 	info, err := os.Stat(path)
 	return err == nil && info.IsDir() && strings.HasPrefix(filepath.Base(path), dirPrefix)
 }
 
-// Look returns a spool as it is now, for End, Missing and Matches. Another process may be at work on it.
-func Look(dir string) (_ *Spool, err error) {
-	s := &Spool{Dir: dir, stop: func() {}, stopped: make(chan struct{}), changed: make(chan struct{}), ended: io.EOF}
-	close(s.stopped)
-	if s.parts, err = s.partsOnDisk(); len(s.parts) > 0 {
-		s.end = s.parts[len(s.parts)-1].to
+// Look returns a spool as it is now, only to be read. Another process may be at work on it.
+func Look(dir string) (*Spool, error) {
+	s := newSpool(dir, func(string) {})
+	s.adopted, s.placed, s.ended, s.unsummed = true, true, io.EOF, true
+	entries, err := os.ReadDir(dir)
+	for _, e := range entries {
+		s.unsummed = s.unsummed && !strings.HasSuffix(e.Name(), sumsSuffix)
+		offset, isPart := strings.CutSuffix(e.Name(), partSuffix)
+		from, bad := strconv.ParseInt(offset, 10, 64)
+		if !isPart || bad != nil || from < s.end {
+			continue
+		}
+		info, err := e.Info()
+		if err != nil {
+			return nil, err
+		}
+		if to := from + info.Size(); to > from { // a spool ends at its last byte, whatever files a full disk has left empty
+			s.parts, s.end = append(s.parts, &part{Stretch: Stretch{from, to}, full: to, written: to}), to
+		}
 	}
 	return s, err
 }
 
 // Adopt locks a spool that another process has left. It ends where that stopped reading the pipe.
 // The caller must end with Keep, Remove or Release.
-func Adopt(dir string) (*Spool, error) {
+func Adopt(dir string, note func(string)) (*Spool, error) {
 	held, err := lock(dir)
 	if err != nil {
 		return nil, err
 	}
 	s, err := Look(dir)
 	if err == nil {
-		if s.record, err = Record(dir); errors.Is(err, os.ErrNotExist) && s.end > 0 { // a power cut may take it
+		s.record, err = Record(dir)
+		if errors.Is(err, os.ErrNotExist) && s.end > 0 { // a power cut may take it
 			err = nil
 		}
+	}
+	if err == nil && s.unsummed && !trusted(dir) {
+		s.blank, err = findBlanks(dir, s.parts)
 	}
 	if err != nil {
 		held.Close()
 		return nil, err
 	}
-	s.lock, s.doubtful = held, !trusted(dir)
+	s.lock, s.note = held, note
+	s.startFiler()
 	return s, nil
 }
 
-// Release unlocks an adopted spool.
-func (s *Spool) Release() { s.lock.Close() }
-
-// Matches reports whether an adopted spool has no other bytes than these, from some offset on. It may lack some.
-func (s *Spool) Matches(data []byte, at int64) bool {
-	for _, p := range s.parts {
-		from, to := max(p.from, at), min(p.to, at+int64(len(data)))
-		if from >= to {
-			continue
-		}
-		own := make([]byte, to-from)
-		if _, err := s.readPart(p, own, from); err != nil || !bytes.Equal(own, data[from-at:to-at]) {
-			return false
-		}
-	}
-	return true
-}
+// Reached says that an adopted spool's pipe is known to have reached some offset. Any bytes before it that the spool lacks are lost.
+func (s *Spool) Reached(end int64) { s.update(func() { s.end = max(s.end, end) }) }
 
 func lock(dir string) (*os.File, error) {
 	file, err := os.OpenFile(filepath.Join(dir, lockName), os.O_RDWR|os.O_CREATE, 0o600)
@@ -99,19 +98,4 @@ func lock(dir string) (*os.File, error) {
 		return nil, ErrBusy
 	}
 	return nil, &os.PathError{Op: "lock", Path: dir, Err: err}
-}
-
-func (s *Spool) partsOnDisk() (parts []part, _ error) {
-	entries, err := os.ReadDir(s.Dir)
-	for _, e := range entries {
-		offset, isPart := strings.CutSuffix(e.Name(), partSuffix)
-		if from, bad := strconv.ParseInt(offset, 10, 64); isPart && bad == nil {
-			info, err := e.Info()
-			if err != nil {
-				return nil, err
-			}
-			parts = append(parts, part{from: from, to: from + info.Size()})
-		}
-	}
-	return parts, err
 }

@@ -1,13 +1,10 @@
 package intake
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
-	"io"
 	"math"
 	"os"
 	"path/filepath"
@@ -15,244 +12,215 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
 	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 )
 
 const (
-	// stepBytes is the most that is taken from the pipe at once.
-	stepBytes = 1 << 20
-	// A part is about a sixteenth of the limit, within stepBytes and mostPartBytes.
+	// A part is about a sixteenth of the limit, within pageBytes and mostPartBytes.
 	partsInLimit, mostPartBytes = 16, 32 << 20
 	// The first parts are smaller, since those with the pipe's header are synced and kept.
 	firstPartBytes = 4 << 20
 	// mostInMemory bounds the spool while its disk fails.
 	mostInMemory = 512 << 20
-	// diskRetry is how often such a disk is tried, and noteInterval how often a lasting trouble is told.
-	diskRetry, noteInterval = time.Second, time.Minute
+	// mostOverrun is how far a starved reader may take the spool beyond either bound. No sound recording needs as much for a batch.
+	mostOverrun = 2 << 30
+	// noteInterval is how often a lasting trouble is told.
+	noteInterval = time.Minute
 )
 
-var errFull = errs.Overloaded.Errorf("the spool is full")
+// ErrFull says that a spool can take no more of its pipe.
+var ErrFull = errs.Overloaded.Errorf("the spool is full")
 
-// taker is the goroutine that fills a spool.
+var errStalled = errs.Unavailable.Errorf("its disk does not answer")
+
+// taker is the goroutine that empties the pipe.
 type taker struct {
 	*Spool
-	pipe    *os.File
-	note    func(string)
-	noted   map[string]time.Time // by format
-	size    int64                // as given to Take
-	made    bool                 // the directory exists
-	file    *os.File             // the last part, if it may grow
-	left    int64                // by so much
-	failure error                // of the last use of the disk
-	buffer  []byte
+	pipe  *os.File
+	tap   *disk.Tap            // nil until the first byte comes
+	sized bool                 // the limit was given
+	page  []byte               // what is left of the last page
+	noted map[string]time.Time // by format
 }
 
 // Take begins to move a pipe into a new spool in root, of at most some size, or if that is 0, half of the disk's free room.
-// It calls note if the spool is full, or its disk fails. Then bytes pass through memory, but only as they are asked for.
-// The caller must end with Keep or Remove, and leave the pipe open until then.
+// It calls note, which must not block, if the spool is full or its disk fails. Then bytes wait in memory.
+// It closes the pipe as soon as it has read the last of it. The caller must end with Keep or Remove.
 func Take(pipe *os.File, root string, size int64, record []byte, note func(string)) *Spool {
-	name := dirPrefix + time.Now().UTC().Format("20060102T150405.000000-") + rand.Text()[:8]
-	ctx, stop := context.WithCancel(context.Background())
-	s := &Spool{Dir: filepath.Join(root, name), stop: stop, stopped: make(chan struct{}), changed: make(chan struct{}), record: record, limit: cmp.Or(size, math.MaxInt64)}
-	t := &taker{Spool: s, pipe: pipe, note: note, noted: map[string]time.Time{}, size: size, buffer: make([]byte, stepBytes)}
+	s := newSpool(dirAt(root, time.Now().UTC()), note)
+	s.record, s.limit = record, cmp.Or(size, math.MaxInt64)
+	t := &taker{Spool: s, pipe: pipe, sized: size != 0, noted: map[string]time.Time{}}
 	disk.WidenPipe(pipe)
-	go func() {
-		defer close(s.stopped)
-		var err error
-		for err == nil && ctx.Err() == nil {
-			err = t.step(ctx)
-		}
-		if err == nil {
-			err = cmp.Or(t.takeLast(), ctx.Err())
-		}
-		t.endPart()
-		s.update(func() { s.ended = err })
-	}()
+	var taking context.Context
+	taking, s.stopTaking = context.WithCancel(context.Background())
+	filing := s.startFiler()
+	s.filing.Go(func() { s.runWriter(filing, !t.sized) })
+	s.taking.Go(func() { t.run(taking) })
 	return s
 }
 
+// dirTime is the layout of the time in a directory's name.
+const dirTime = "20060102T150405.000000"
+
+func dirAt(root string, at time.Time) string {
+	return filepath.Join(root, dirPrefix+at.Format(dirTime)+"-"+rand.Text()[:8])
+}
+
+func (t *taker) run(ctx context.Context) {
+	var err error
+	for err == nil && ctx.Err() == nil {
+		err = t.step(ctx)
+	}
+	if err == nil {
+		err = cmp.Or(t.takeLast(), ctx.Err())
+	}
+	t.pipe.Close() // or else a FIFO's next writer would not wait for its next reader
+	if t.tap != nil {
+		t.tap.Close()
+	}
+	t.update(func() { t.ended = err })
+}
+
 func (t *taker) notef(format string, args ...any) {
-	if last, ok := t.noted[format]; !ok || time.Since(last) >= noteInterval {
+	last, ok := t.noted[format]
+	if !ok || time.Since(last) >= noteInterval {
 		t.noted[format] = monotonic.Now()
 		t.note(fmt.Sprintf(format, args...))
 	}
 }
 
-// takeLast takes one more pipeful, since a writer that was stopped too has left its last bytes there.
-func (t *taker) takeLast() error {
-	for end := t.end + stepBytes; t.end < end; {
-		if ready, err := disk.Readable(t.pipe); !ready {
-			return err
-		}
-		if err := t.toDisk(end - t.end); err != nil || t.failure != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // step takes some bytes if it can, and returns an error once there will be no more.
 func (t *taker) step(ctx context.Context) error {
-	if ready, err := disk.Readable(t.pipe); !ready {
+	ready, err := disk.Readable(t.pipe)
+	if !ready {
 		return err
 	}
 	n, err := t.awaitRoom(ctx)
 	if n == 0 {
 		return err
 	}
-	if err := t.toDisk(n); err != nil || t.failure == nil {
-		return err
-	}
-	t.notef("the spool can't be written (%v), so the pipe is read only as fast as the cluster takes it, and a kill loses what is on its way: make room, or give --spool DIR", t.failure)
-	pause, cancel := context.WithTimeout(ctx, diskRetry)
-	defer cancel()
-	var wanted bool
-	t.await(pause, func() bool {
-		wanted = t.starved && (t.sending == 0 || t.end-t.trimmed < mostInMemory)
-		if t.unread {
-			err = t.failure
+	return t.take(n)
+}
+
+// takeLast takes one more pipeful, since a writer that was stopped too has left its last bytes there.
+func (t *taker) takeLast() error {
+	for end := t.end + pageBytes; t.end < end; {
+		ready, err := disk.Readable(t.pipe)
+		if ready {
+			err = t.take(end - t.end)
 		}
-		return wanted || t.unread
-	})
-	if !wanted {
-		return err
-	}
-	data, err := t.read(n)
-	t.toMemory(data)
-	return err
-}
-
-// awaitRoom returns how many bytes may be taken. That is 0 if none may for a while.
-func (t *taker) awaitRoom(ctx context.Context) (n int64, err error) {
-	ready := func() bool {
-		if n = max(0, min(t.limit-(t.end-t.trimmed), stepBytes)); t.starved && t.sending == 0 {
-			n = stepBytes
-		} else if n == 0 && t.unread {
-			err = errFull
-		}
-		return n > 0 || err != nil
-	}
-	t.mu.Lock()
-	full := !ready()
-	t.mu.Unlock()
-	if !full {
-		return n, err
-	}
-	t.notef("the spool in %s is full, so the pipe is blocked until the cluster saves some of it", t.Dir)
-	pause, cancel := context.WithTimeout(ctx, diskRetry)
-	defer cancel()
-	if !t.await(pause, ready) {
-		t.update(t.measure)
-	}
-	return n, err
-}
-
-// measure sets a limit that was not given, so that the spool leaves as much of its disk free as it takes. Call it with mu held.
-func (t *taker) measure() {
-	if free, _, err := disk.Space(t.Dir); t.size == 0 && err == nil {
-		t.limit = (t.end - t.trimmed + free) / 2
-	}
-}
-
-// toDisk moves at most n bytes, and sets failure. It returns any error of the pipe.
-func (t *taker) toDisk(n int64) error {
-	failing := t.failure != nil
-	if t.failure = t.beginPart(); t.failure != nil {
-		return nil
-	}
-	var unwritten []byte
-	var ended error
-	moved, err := disk.Splice(t.file, t.pipe, int(min(n, t.left)))
-	if errors.Is(err, errors.ErrUnsupported) {
-		if failing { // a trial that fails leaves its bytes in memory
-			n = 1
-		}
-		var data []byte
-		data, ended = t.read(min(n, t.left))
-		moved, err = t.file.Write(data)
-		unwritten = data[moved:]
-	} else if moved == 0 && err == nil {
-		ended = io.EOF
-	}
-	t.update(func() {
-		if t.end += int64(moved); moved > 0 {
-			t.parts[len(t.parts)-1].to, t.starved = t.end, false
-		}
-	})
-	if t.failure, t.left = err, t.left-int64(moved); err != nil || t.left == 0 {
-		t.endPart()
-	}
-	t.toMemory(unwritten)
-	return ended
-}
-
-func (t *taker) read(n int64) ([]byte, error) {
-	got, err := t.pipe.Read(t.buffer[:n])
-	return t.buffer[:got], err
-}
-
-func (t *taker) toMemory(data []byte) {
-	if len(data) > 0 {
-		p := part{t.end, t.end + int64(len(data)), bytes.Clone(data)}
-		t.update(func() { t.parts, t.end, t.starved = append(t.parts, p), p.to, false })
-	}
-}
-
-func (t *taker) beginPart() (err error) {
-	if t.file != nil {
-		return nil
-	}
-	if !t.made {
-		if err := t.create(); err != nil {
+		if !ready || err != nil {
 			return err
 		}
-		t.made = true
 	}
-	p := part{from: t.end, to: t.end}
-	if t.file, err = os.OpenFile(t.path(p), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600); err != nil {
-		return err
-	}
-	t.update(func() {
-		t.measure()
-		t.parts, t.left = append(t.parts, p), min(max(t.limit/partsInLimit, stepBytes), max(t.end, firstPartBytes), mostPartBytes)
-	})
 	return nil
 }
 
-// endPart closes the last part, and removes it if it is empty.
-func (t *taker) endPart() {
-	if t.file == nil {
-		return
+// spare returns how many more bytes the spool may hold, which is negative once it is overrun. Call it with mu held.
+func (t *taker) spare() int64 {
+	inMemory := mostInMemory - t.unwritten
+	if t.trouble != nil && !t.sized { // the disk's free room means nothing now
+		return inMemory
 	}
-	t.file.Close()
-	t.update(func() {
-		if last := len(t.parts) - 1; t.parts[last].from == t.end {
-			_ = os.Remove(t.file.Name()) // an empty one does no harm
-			t.parts = t.parts[:last]
-		}
-	})
-	t.file = nil
+	return min(inMemory, t.limit-t.held)
 }
 
-// create makes the directory, unless it exists. It syncs nothing, since the pipe waits meanwhile.
-func (s *Spool) create() (err error) {
-	s.filing.Lock()
-	defer s.filing.Unlock()
-	if s.lock != nil {
-		return nil
+// allowance returns how many bytes may be taken now, or ErrFull if none ever may. Call it with mu held.
+func (t *taker) allowance() (int64, error) {
+	spare := t.spare()
+	free := spare - t.deleting
+	switch stuck := t.starved && t.sending == 0; {
+	case stuck && spare > -mostOverrun:
+		return pageBytes, nil
+	case free > 0:
+		return min(free, pageBytes), nil
+	case stuck || t.unread && spare <= 0:
+		return 0, ErrFull
 	}
-	if err := os.MkdirAll(filepath.Dir(s.Dir), 0o700); err != nil {
-		return err
+	return 0, nil
+}
+
+// awaitRoom returns how many bytes may be taken. That is 0 if ctx ends first.
+func (t *taker) awaitRoom(ctx context.Context) (n int64, err error) {
+	ready := func() bool {
+		n, err = t.allowance()
+		t.full = n == 0
+		return n > 0 || err != nil
 	}
-	if err := os.Mkdir(s.Dir, 0o700); err != nil {
-		return err
+	t.mu.Lock()
+	ok, dir := ready(), t.dir
+	t.mu.Unlock()
+	if ok {
+		return n, err
 	}
-	if s.lock, err = lock(s.Dir); err == nil {
-		if err = cmp.Or(s.trust(boot()), os.WriteFile(filepath.Join(s.Dir, recordName), s.record, 0o600)); err == nil {
-			return nil
+	// A pipe that has ended needs no room, and must be closed.
+	if t.tap != nil && disk.Drained(t.pipe) {
+		return 1, nil
+	}
+	t.notef("the spool in %s is full, so the pipe is blocked until the cluster saves some of it", dir)
+	t.await(ctx, ready)
+	return n, err
+}
+
+// take moves at most n bytes to memory, and lets them leave the pipe once they are on disk, or that has failed.
+func (t *taker) take(n int64) error {
+	if t.tap == nil {
+		t.tap = disk.NewTap(t.pipe)
+	}
+	var fresh *memory.Buffer
+	page := t.page
+	if len(page) == 0 {
+		fresh = memory.Get(pageBytes)
+		page = fresh.Bytes
+	}
+	got, err := t.tap.Peek(page[:min(n, int64(len(page)))])
+	if got == 0 {
+		if fresh != nil {
+			fresh.Release()
 		}
-		s.lock.Close()
+		return err
 	}
-	s.lock, _ = nil, os.RemoveAll(s.Dir) // it has no part
-	return err
+	t.page = page[got:]
+	t.update(func() { t.grow(int64(got), fresh) })
+	t.awaitWriter()
+	return t.tap.Pass(got)
+}
+
+// grow adds some bytes to the last part, or to a new one. They lie in a fresh page, or if that is nil, in the last.
+func (t *taker) grow(n int64, fresh *memory.Buffer) {
+	if t.end == 0 { // a spool's place is that of its first byte, however long its command has waited
+		t.dir = dirAt(filepath.Dir(t.dir), time.Now().UTC())
+	}
+	if len(t.parts) == 0 || t.parts[len(t.parts)-1].full == t.end {
+		size := min(max(t.limit/partsInLimit, pageBytes), max(t.end, firstPartBytes), mostPartBytes)
+		p := &part{Stretch: Stretch{t.end, t.end}, full: t.end + size - size%pageBytes, written: t.end}
+		t.parts, t.cached = append(t.parts, p), append(t.cached, p)
+	}
+	last := t.parts[len(t.parts)-1]
+	if fresh != nil {
+		last.pages = append(last.pages, fresh)
+	}
+	t.end, t.held, t.starved = t.end+n, t.held+n, false
+	last.To = t.end
+}
+
+// awaitWriter waits until the disk has all that has been taken, unless it fails or is slow to.
+func (t *taker) awaitWriter() {
+	var trouble error
+	written := t.awaitFor(context.Background(), patience, func() bool {
+		trouble = t.trouble
+		return t.unwritten == 0 || trouble != nil
+	})
+	if !written {
+		t.update(func() {
+			if t.unwritten > 0 {
+				t.trouble = cmp.Or(t.trouble, errStalled)
+			}
+			trouble = t.trouble
+		})
+	}
+	if trouble != nil {
+		t.notef("the spool can't be written (%v), so the pipe waits in memory until the cluster takes it, and a kill loses that: make room, or give --spool DIR", trouble)
+	}
 }
