@@ -97,7 +97,7 @@ def _vetted(chunks: Iterable[Any], cluster: Cluster, options: Mapping[str, Any])
         source = origin_of(chunk).signal if isinstance(chunk, np.ndarray) else None
         if source is not None and options.get("project") is None and (source._cluster.id, source.ref) not in public:
             if privacy_of([source], cluster).get("private_origin"):
-                raise errors.Invalid(f"a chunk is from {source.ref}, which may be private in its cluster: give project=")
+                raise errors.Invalid(f"a chunk is from {source.ref}, private in another cluster: give project=")
             public.add((source._cluster.id, source.ref))
         yield chunk
 
