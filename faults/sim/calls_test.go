@@ -201,7 +201,7 @@ func TestWhatEachRequestCostsTheCatalog(t *testing.T) {
 		})
 		expect("a node's first batch", cost{3, 1, 3}, unmeasured, batch(0))
 		expect("its next", cost{1, 1, 3}, unmeasured, batch(1))
-		expect("the close", cost{9, 1, 11}, cost{10, 2, 7}, func() { must(c.CloseIngest(ctx, "one")) })
+		expect("the close", cost{10, 1, 11}, cost{10, 2, 7}, func() { must(c.CloseIngest(ctx, "one")) })
 		expect("a read", cost{2, 0, 0}, cost{0, 1, 2}, func() { read(input.Signal) })
 		expect("a description by name", cost{2, 0, 0}, cost{}, func() { must(c.Info(ctx, input.Name)) })
 		expect("a listing", cost{2, 0, 0}, cost{}, func() {

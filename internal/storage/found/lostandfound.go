@@ -4,10 +4,12 @@
 //  2. The janitor adopts them into holdings, which are then repaired like any other (adopt.go, adoptstripes.go).
 //  3. The manifests among them say which versions could be brought back (list.go, open.go). Their files are sought on every node (where.go).
 //
+// Package ingest has an open ingest take its own batches back (forgotten.go).
 // Package rewrite copies a version out, and package safety says when the rest may be purged.
 package found
 
 import (
+	"context"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -28,6 +30,9 @@ type TopDecoder func(data []byte) (*version.Record, *manifest.Page, error)
 
 // LostAndFound is one node's part in lost+found, and its way to search all of that.
 type LostAndFound struct {
+	// BeforePurge is given the writers of the files that a purge is about to delete, and may refuse it. Set it before the first use.
+	BeforePurge func(ctx context.Context, writers []uint64) error
+
 	versions  *version.Store
 	files     *replica.Store
 	env       *upkeep.Env

@@ -26,6 +26,13 @@ func (lf *LostAndFound) DeleteAll(ctx context.Context, checkUnneeded func(contex
 	if len(unsearched) > 0 {
 		return errs.Conflict.Errorf("nodes %v may hold more of lost+found than `chirpdb catalog found` lists: wait until it names no such node, or remove them", unsearched)
 	}
+	adopted, err := lf.adoptedWriters(ctx)
+	if err != nil {
+		return err
+	}
+	if err := lf.BeforePurge(ctx, append(adopted, s.Writers...)); err != nil {
+		return err
+	}
 	if err := checkUnneeded(ctx); err != nil {
 		return err
 	}

@@ -57,6 +57,9 @@ func (in *Ingester) CloseIngest(ctx context.Context, caller api.Caller, r api.Cl
 				return err
 			}
 		}
+		if err := in.takeBackToClose(ctx, v, r); err != nil {
+			return err
+		}
 		if v.Open && r.Saved && !r.Prefix {
 			if err := gaps.fill(ctx, in, v); err != nil {
 				return err

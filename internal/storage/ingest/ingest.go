@@ -26,6 +26,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/found"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/holding"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/read"
@@ -39,6 +40,8 @@ type Ingester struct {
 	UpgradeDump func(context.Context, *dump.Head) error
 	// Cluster is this one's ID. Set it likewise.
 	Cluster string
+	// LostAndFound is the node's. Set it likewise.
+	LostAndFound *found.LostAndFound
 	// Saved, unless it is nil, is shown each piece of voltages that this node has just committed. Set it likewise.
 	Saved func(ref signal.Ref, coding signal.Coding, piece *replica.Piece, rows []byte)
 
@@ -203,6 +206,9 @@ func (in *Ingester) BeginIngest(ctx context.Context, caller api.Caller, r api.In
 	} else if errors.Is(err, errs.Exists) || errors.Is(err, errs.Invalid) {
 		return in.offerHealing(ctx, caller, r, err)
 	} else if err != nil {
+		return api.Ingest{}, in.versions.MakeRoom(ctx, err)
+	}
+	if v, err = in.takeBackToResume(ctx, v); err != nil {
 		return api.Ingest{}, in.versions.MakeRoom(ctx, err)
 	}
 	reply := api.Ingest{Base: v.Ingest.Base, Ref: v.Ref(), BatchSamples: v.Ingest.BatchSamples, Saved: []int64{}, Closed: !v.Open}

@@ -56,6 +56,7 @@ func New(c Config) *Store {
 	upgrader.Jobs, keeper.Unconverted = c.Jobs, upgrader.Unconverted
 	ingester := ingest.New(versions)
 	ingester.UpgradeDump, ingester.Cluster = upgrader.UpgradeDump, c.Cluster
+	ingester.LostAndFound, keeper.BeforePurge = keeper.LostAndFound, ingester.TakeBackAll
 	return &Store{versions, read.New(versions), ingester, keeper, upgrader}
 }
 

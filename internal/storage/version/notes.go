@@ -97,6 +97,9 @@ func (s *Store) CommitOpening(ctx context.Context, v *Version, conds []catalog.C
 	return err
 }
 
+// IsJustOpened reports whether v is as CommitOpening saved it.
+func (v *Version) IsJustOpened() bool { return v.justOpened }
+
 // NoteOpening is RenewNote for an ingest that has just begun, or been resumed. A recorder waits for
 // each call to the catalog, so what CommitOpening saved is read back only if it has changed.
 func (s *Store) NoteOpening(ctx context.Context, v *Version) error {

@@ -88,3 +88,8 @@ func (s *Store) IdleSince(ctx context.Context, v *Version, live catalog.Entry) (
 	}
 	return []catalog.Cond{catalog.Unchanged(notes, seen)}, nil
 }
+
+// AdoptFor is Mover.Adopt for the live writer of an open ingest.
+func (s *Store) AdoptFor(ctx context.Context, writer uint64, orders []replica.Recopy) ([]replica.Piece, []error) {
+	return (&Mover{store: s, Owner: writer}).Adopt(ctx, orders)
+}
