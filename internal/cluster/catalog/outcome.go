@@ -95,7 +95,7 @@ var errRepeated = errs.Unavailable.Errorf("another try of this request has been 
 func (c *Catalog) commitOnce(ctx context.Context, conds []Cond, ops []Op) (int64, error) {
 	r, ok := ctx.Value(requestKey{}).(request)
 	first := Cond{Key: outcomePrefix + r.id}
-	if !ok || !slices.ContainsFunc(ops, func(op Op) bool { return op.key == first.Key }) {
+	if !ok || !slices.ContainsFunc(ops, func(op Op) bool { return op.key == first.Key && op.verb == put }) {
 		return c.commitInTurn(ctx, conds, ops)
 	}
 	rev, err := c.commitInTurn(ctx, append(slices.Clip(conds), first), ops)
