@@ -33,7 +33,7 @@ func (p *Provenance) SameInputs(q *Provenance) bool {
 func SameArgs(a, b recipe.Args) bool {
 	asStored := func(args recipe.Args) []byte {
 		args = args.Canonical()
-		args.Par, args.Delays = "", nil // a driver measures the delays
+		args.Par, args.Delays, args.HasFill = "", nil, false // a driver finds the last two
 		text, _ := json.Marshal(args)   // its numbers are finite
 		return text
 	}

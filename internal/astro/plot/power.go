@@ -13,6 +13,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/fill"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/weight"
 )
@@ -217,6 +218,7 @@ func (s Signal) addColumns(ctx context.Context, total cells, gaps weight.Gaps, g
 	if err := s.Read(ctx, box, data); err != nil {
 		return err
 	}
+	gaps = gaps.With(fill.Zeros(s.Meta, box, data))
 	var weights []float32
 	if s.Kind.Detected() && s.Weights != nil {
 		weights = make([]float32, n*int64(box.Streams))

@@ -10,6 +10,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/fft"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/fill"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 )
@@ -37,8 +38,9 @@ func (e twoBitEnv) Read(ctx context.Context, read flow.Read, dst []byte) error {
 // Reader fills dst with a box of a signal, in its plain coding.
 type Reader = func(ctx context.Context, box signal.Box, dst []byte) error
 
-// ReaderOfPower returns a reader that gives 2-bit voltages levels that follow their power, and other samples as they are.
+// ReaderOfPower returns a reader that gives a recorder's fill as zeros, 2-bit voltages at levels that follow their power, and other samples as they are.
 func ReaderOfPower(read Reader, m signal.Meta) Reader {
+	read = fill.Cleared(read, m)
 	if !recipe.HasFixedLevels(m) {
 		return read
 	}

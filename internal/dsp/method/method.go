@@ -8,6 +8,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/detect"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/fill"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/method/fine"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/method/subbands"
@@ -44,7 +45,7 @@ var All = []Method{
 	{Name: Transpose, AllToAll: true, New: transpose.New},
 }
 
-// Program returns the method's program for a recipe, with all that no method knows of: the view,
+// Program returns the method's program for a recipe, with all that no method knows of: fill, the view,
 // interference, the check of amplitudes and the input's weights.
 func (m *Method) Program(r *recipe.Recipe, shape flow.Shape) (flow.Program, error) {
 	if r.Search != nil {
@@ -54,11 +55,18 @@ func (m *Method) Program(r *recipe.Recipe, shape flow.Shape) (flow.Program, erro
 		viewed := func(shape flow.Shape) (flow.Program, error) {
 			return view.Program(r.View, shape, func(shape flow.Shape) (flow.Program, error) { return zap.Program(r, shape, m.New) })
 		}
-		program, err := view.Convolved(r.Convolution, shape, func(shape flow.Shape) (flow.Program, error) { return view.Derotated(r.Derotation, shape, viewed) })
+		derotated := func(shape flow.Shape) (flow.Program, error) { return view.Derotated(r.Derotation, shape, viewed) }
+		program, err := fill.Program(r, shape, func(shape flow.Shape) (flow.Program, error) {
+			program, err := view.Convolved(r.Convolution, shape, derotated)
+			if err != nil {
+				return nil, err
+			}
+			return view.Silenced(program, r), nil
+		})
 		if err != nil {
 			return nil, err
 		}
-		return detect.CountingCleared(proof.WithAmplitudes(view.Silenced(program, r), r), r), nil
+		return detect.CountingCleared(proof.WithAmplitudes(program, r), r), nil
 	})
 }
 

@@ -26,6 +26,10 @@ func (r *Recipe) SetGaps(gaps signal.GapReader) error {
 	if r.Zap != nil {
 		r.Zap.Gapped = true
 	}
+	r.StoredGaps = gaps
+	if r.FindsFill() {
+		gaps = withFill(gaps)
+	}
 	if len(r.Args.DMs) > 0 && !r.StoresWeights() && r.Input.Dedispersed == nil && r.Args.Definition >= strictDefinition {
 		r.Emptied = gaps
 	}

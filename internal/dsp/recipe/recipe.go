@@ -61,6 +61,8 @@ type Args struct {
 	Definition int       `json:"definition,omitempty" help:"make the result as this [number] of the definition did (default: the latest)"`
 	// Delays are those of the response, if it can move or echo any gaps. The job's driver measures them, whatever a request says.
 	Delays *Delays `json:"response_delays,omitempty"`
+	// HasFill says that a task has met a recorder's fill: see FindsFill. The job's driver sets it, unless the request has.
+	HasFill bool `json:"has_fill,omitempty"`
 
 	searched bool // see Recipe.FeedsSearch
 }
@@ -95,6 +97,8 @@ type Recipe struct {
 	Realigned bool
 	// Gaps finds the gaps of the input. It is nil if there are none: see SetGaps.
 	Gaps signal.GapReader
+	// StoredGaps finds the stored signal's own gaps, without its fill. It is nil until SetGaps is called.
+	StoredGaps signal.GapReader
 	// Emptied finds the stored signal's gaps, if the job must set them to zero. An inherited gap may hold values, and one that is swept must not.
 	Emptied signal.GapReader
 	// InputWeights says that the input may store weights: see SetWeights.

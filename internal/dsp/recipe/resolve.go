@@ -29,7 +29,7 @@ func Resolve(args Args, input signal.Meta, response *signal.Meta) (*Recipe, erro
 	if err != nil {
 		return nil, err
 	}
-	return r.remembering().complete(r.checkResponse, r.detect, r.checkBits, r.tabulateFrames, r.loseSpoiltEnds, r.zap)
+	return r.remembering().complete(r.checkResponse, r.detect, r.checkBits, r.tabulateFrames, r.loseSpoiltEnds, r.zap, r.expectFill)
 }
 
 // resolveEdges goes as far as to say which times each result covers.

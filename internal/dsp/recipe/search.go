@@ -166,7 +166,7 @@ func (a Args) settleSearch() (Args, error) {
 // hasOtherOptions reports whether any option is given that a search does not take.
 func (a Args) hasOtherOptions() bool {
 	a.Op, a.DMs, a.DMRange, a.Reference, a.Output = "", nil, "", "", ""
-	a.Channels, a.Average, a.Definition = 0, 0, 0
+	a.Channels, a.Average, a.Definition, a.HasFill = 0, 0, 0, false
 	a.Selection, a.Interference, a.Searching = Selection{}, Interference{}, Searching{}
 	return !reflect.ValueOf(a).IsZero()
 }
@@ -201,7 +201,7 @@ func resolveSearch(args Args, input signal.Meta, response *signal.Meta) (*Recipe
 	// A filterbank of the whole signal at DM 0 gives the channels and the sampling, on which all else depends.
 	power := Args{
 		Op: Dedisperse, DMs: []float64{0}, Edges: Pad, Reference: Channel, Selection: Selection{Band: args.Band},
-		Output: signal.Filterbank, Channels: args.Channels, Average: args.Average, Definition: args.Definition, searched: true,
+		Output: signal.Filterbank, Channels: args.Channels, Average: args.Average, Definition: args.Definition, HasFill: args.HasFill, searched: true,
 	}
 	grid, err := Resolve(power, input, response)
 	if err == nil && args.Channels == 0 {

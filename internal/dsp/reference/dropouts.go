@@ -76,12 +76,7 @@ func (j *job) dropouts(ctx context.Context, channel int, cell int64) (gaps []sig
 		}
 	}
 	// With one polarisation, its runs are shared with themselves.
-	var shared []stretch
-	for _, a := range pols[0] {
-		for _, b := range touching(pols[npol-1], a.from, a.to) {
-			shared = append(shared, stretch{max(a.from, b.from), min(a.to, b.to)})
-		}
-	}
+	shared := sharedTimes(pols[0], pols[npol-1])
 	lost = append(lost, shared...)
 	for _, zeros := range pols {
 		if brief, all := loneRuns(zeros, shared, stored.Rate); all <= (whole.To-whole.From)/recipe.LoneDropoutParts {

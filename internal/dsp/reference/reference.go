@@ -24,6 +24,10 @@ import (
 // Compute returns the whole of one result, stream by stream. The response is
 // nil unless the recipe has one. Detected values have no imaginary part.
 func Compute(ctx context.Context, r *recipe.Recipe, result int, input, response Reader) ([]complex128, error) {
+	ctx, input, err := withoutFill(ctx, r, input)
+	if err != nil {
+		return nil, err
+	}
 	j, err := newJob(r, result, input, response)
 	if err != nil {
 		return nil, err
@@ -47,6 +51,10 @@ func Verify(ctx context.Context, r *recipe.Recipe, result int, input, response, 
 
 // VerifyWithGaps is Verify, and also compares the weights that the result's own gaps give it, unless their reader is nil.
 func VerifyWithGaps(ctx context.Context, r *recipe.Recipe, result int, input, response, stored Reader, gaps signal.GapReader) (Report, error) {
+	ctx, input, err := withoutFill(ctx, r, input)
+	if err != nil {
+		return Report{}, err
+	}
 	if r.Search != nil {
 		return verifySearch(ctx, r, input, stored)
 	}

@@ -50,7 +50,7 @@ func SpotCheck(ctx context.Context, r *recipe.Recipe, result int, input, respons
 // Power with no window depends on the band edge, and so on the whole signal.
 func HasPatches(r *recipe.Recipe) bool {
 	d := r.Results[0].Detection
-	return r.Args.Op == recipe.Dedisperse && r.Zap == nil && (d == nil || d.Frame > 1 && r.Gaps == nil)
+	return r.Args.Op == recipe.Dedisperse && r.Zap == nil && !r.FindsFill() && (d == nil || d.Frame > 1 && r.Gaps == nil)
 }
 
 func (j *job) spotCheck(ctx context.Context, stored Reader, patches int, seed uint64) (Report, error) {

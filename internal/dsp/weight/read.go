@@ -3,6 +3,7 @@ package weight
 import (
 	"context"
 	"iter"
+	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
@@ -50,6 +51,14 @@ func (s Gaps) Near(box signal.Box) Gaps {
 	head, tail := s.sweeps.Reach()
 	box.From, box.To = box.From-head, box.To+tail
 	s.plain, s.swept = signal.ClipGaps(nil, s.plain, box), signal.ClipGaps(nil, s.swept, box)
+	return s
+}
+
+// With returns those and some more, which are not swept.
+func (s Gaps) With(more []signal.Gap) Gaps {
+	if len(more) > 0 {
+		s.plain = signal.MergeGaps(slices.Concat(s.plain, more))
+	}
 	return s
 }
 

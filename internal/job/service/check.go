@@ -4,6 +4,7 @@ import (
 	"strings"
 
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/detect"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/fill"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/search"
@@ -16,8 +17,12 @@ func (d *driver) check(whole flow.Program, proofs [][]flow.Proof, results []vers
 	if err := whole.Check(proofs); err != nil {
 		return err
 	}
-	for i, leftOut := range zap.Report(d.problem.Recipe, proofs) {
+	filled, later := fill.Report(d.problem.Recipe, proofs)
+	for i, leftOut := range zap.Report(d.problem.Recipe, later) {
 		results[i].Made.LeftOut = &leftOut
+	}
+	for i := 0; i < len(results) && filled != ""; i++ {
+		warn(results, i, filled)
 	}
 	for i, warning := range detect.ClearedWarnings(d.problem.Recipe, proofs) {
 		warn(results, i, warning)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"runtime/debug"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -235,6 +236,11 @@ func (d *driver) finish(ctx context.Context) {
 		// A job outlasts any outage of the catalog, so that wait is not counted.
 		d.record, stalled.since = r, stalled.since.Add(time.Since(asked))
 		switch kind, waited := errs.From(err).Kind, time.Since(stalled.since); {
+		case strings.Contains(err.Error(), worker.ErrFill.Error()) && !r.HasFill: // only its text crosses the wire
+			d.dismiss()
+			r.HasFill, r.Repeats, d.problem = true, r.Repeats+1, nil // the next plan saves them
+			d.enter(unplanned)
+			stalled = stall{}
 		case kind == errs.Corrupt && r.mayRepeatSection():
 			d.repeatSection(ctx)
 		case kind == errs.Unavailable && waited > resignAfter && d.mayResign():

@@ -58,6 +58,8 @@ type record struct {
 	Definition int `json:"definition"`
 	// Delays are those of its response, once a driver has measured them. All its tasks then move gaps alike.
 	Delays *recipe.Delays `json:"delays,omitempty"`
+	// HasFill says that an earlier run met a recorder's fill.
+	HasFill bool `json:"has_fill,omitempty"`
 	// InOrderGiven says that Results follow the request. Those of a job from before 0.4.0.dev1 follow the recipe.
 	InOrderGiven bool `json:"in_order_given,omitempty"`
 	// Preceded has the highest version that each result's name had been given, if the job was submitted with IfStale.
@@ -88,7 +90,7 @@ type record struct {
 	Checkpoint *replica.Piece `json:"checkpoint,omitempty"`
 	// GaveUpCheckpoint says that an earlier run had one. The job still waits as long for room, since the lack may not be its own doing.
 	GaveUpCheckpoint bool `json:"gave_up_checkpoint,omitempty"`
-	// Repeats counts the runs that only repeated a section, and Repeating says that the present section is one.
+	// Repeats counts the runs that only repeated a section or met fill, and Repeating says that the present section is one.
 	Repeats   int  `json:"repeats,omitempty"`
 	Repeating bool `json:"repeating,omitempty"`
 
@@ -130,6 +132,7 @@ func (r *record) unchanged() catalog.Cond { return catalog.Cond{Key: activePrefi
 func (r *record) args() recipe.Args {
 	args := r.Request.Args
 	args.Definition, args.Delays = cmp.Or(r.Definition, recipe.FirstDefinition), r.Delays
+	args.HasFill = args.HasFill || r.HasFill
 	return args
 }
 

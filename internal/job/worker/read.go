@@ -96,7 +96,10 @@ func (t *task) read(ctx context.Context, r flow.Read, local bool, dst []byte) er
 		} else if t.run.stages[t.order.Task.Stage].AtData && !homes.Any() { // other reads don't press the disk
 			defer t.worker.Monitor.Begin(load.Read)(bytes)
 		}
-		return input.Read(replica.Through(replica.Avoiding(ctx, t.order.Avoid), homes), r.Box, dst)
+		if err := input.Read(replica.Through(replica.Avoiding(ctx, t.order.Avoid), homes), r.Box, dst); err != nil {
+			return err
+		}
+		return t.run.problem.watchForFill(ctx, r, dst)
 	}
 	if local {
 		return t.readLocally(ctx, len(dst), read)

@@ -23,6 +23,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/detect"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/fill"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/read"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/store"
 )
@@ -154,21 +155,16 @@ func reduce[T plain](ctx context.Context, snap *read.Snapshot, t task) ([]float6
 	if t.Width > 0 {
 		bins = t.bins()
 	}
-	var weights []float32
-	if snap.Weighted() {
-		room := memory.Get(4 * readBytes / int(snap.Coding.Plain().Bytes(1)))
-		defer room.Release()
-		weights = signal.As[float32](room.Bytes)
-	}
+	room := memory.Get(4 * readBytes / int(snap.Coding.Plain().Bytes(1)))
+	defer room.Release()
 	readPower := detect.ReaderOfPower(snap.Read, snap.Meta)
 	for part := range snap.Parts(t.Box, readBytes) {
-		if weights != nil {
-			if err := snap.ReadWeights(ctx, part, weights); err != nil {
-				return nil, err
-			}
-		}
 		data := buffer.Bytes[:snap.BoxBytes(part)]
 		if err := readPower(ctx, part, data); err != nil {
+			return nil, err
+		}
+		weights, err := weightsOf(ctx, snap, part, data, room.Bytes)
+		if err != nil {
 			return nil, err
 		}
 		values := signal.As[T](data)
@@ -194,6 +190,25 @@ func reduce[T plain](ctx context.Context, snap *read.Snapshot, t task) ([]float6
 		end()
 	}
 	return answer, nil
+}
+
+// weightsOf puts the weights of a part's samples in some room. A recorder's fill has none. It returns nil if all are sure to be 1.
+func weightsOf(ctx context.Context, snap *read.Snapshot, part signal.Box, samples, room []byte) ([]float32, error) {
+	zeros, weights := fill.Zeros(snap.Meta, part, samples), signal.As[float32](room)[:part.Len()*int64(part.Streams)]
+	switch {
+	case snap.Weighted():
+		if err := snap.ReadWeights(ctx, part, weights); err != nil {
+			return nil, err
+		}
+	case len(zeros) == 0:
+		return nil, nil
+	default:
+		signal.FillOnes(weights)
+	}
+	for _, run := range zeros {
+		run.Clear(room, part, 4)
+	}
+	return weights, nil
 }
 
 // compute puts the calling goroutine below the node's requests and its member of the catalog, until end is called. It stays ahead of jobs.

@@ -1,0 +1,182 @@
+package fill
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/fft"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/proof"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
+)
+
+const (
+	// readBytes is about how much a task of the first stage reads at a time, and taskBytes how much in all.
+	readBytes, taskBytes = 1 << 20, 16 << 20
+	// leastRow is the fewest samples that it reads of a stream, so that the margins cost little.
+	leastRow = 1 << 12
+	// runsBytes is the room that a task has for the runs that it finds or fetches.
+	runsBytes = 256 << 10
+	// secondsPerValue is the time to look at the samples once they are read.
+	secondsPerValue = 0.1e-9
+	// countBytes is the size of such a task's proof, which counts the samples of its fill.
+	countBytes = 8
+)
+
+// program is a stage that finds the fill, and then the stages of the inner program.
+// Each task of the first takes some time of some streams, and those of one time are neighbours.
+type program struct {
+	inner  flow.Program
+	recipe *recipe.Recipe
+	rule   recipe.FillRule
+	stored signal.Meta
+	bounds signal.Box // all that the job reads
+	seed   uint64
+	stages []flow.Stage
+
+	streams int   // in a task
+	groups  int   // tasks for each time
+	row     int64 // the samples of each stream in one read
+	samples int64 // of each stream, in a task
+}
+
+// Program builds a program that reads the stored signal, and returns one in which
+// the fill is among that signal's gaps. Unless the recipe FindsFill, it only builds the program.
+func Program(r *recipe.Recipe, shape flow.Shape, build func(flow.Shape) (flow.Program, error)) (flow.Program, error) {
+	if !r.FindsFill() {
+		return build(shape)
+	}
+	shape.TaskMemory -= min(runsBytes, shape.TaskMemory/2)
+	inner, err := build(shape)
+	if err != nil {
+		return nil, err
+	}
+	p := &program{inner: inner, recipe: r, rule: r.FillRule(), seed: shape.Seed}
+	p.stored, p.bounds = r.Stored(r.Input.Range(0, r.Input.Samples))
+	coding := p.stored.Coding.Plain()
+	p.streams = min(p.bounds.Streams, int(readBytes/coding.Bytes(leastRow)))
+	p.groups, p.row = fft.CeilDiv(p.bounds.Streams, p.streams), readBytes/coding.Bytes(int64(p.streams))
+	p.samples = p.row * (taskBytes / readBytes)
+	first := flow.Stage{
+		Name: "fill", Tasks: p.groups * int(fft.CeilDiv(p.bounds.Len(), p.samples)), AtData: true, Broadcast: true,
+		ReadBytes: p.stored.Coding.BoxBytes(p.bounds), Memory: p.roomBytes() + runsBytes,
+		Seconds: secondsPerValue * float64(p.bounds.Len()*coding.Values()) * float64(p.bounds.Streams),
+	}
+	first.KeepBytes = int64(first.Tasks) * (proof.SealBytes + runBytes)
+	p.stages = append([]flow.Stage{first}, inner.Stages()...)
+	for i := range p.stages[1:] {
+		p.stages[1+i].Memory += runsBytes
+	}
+	return p, nil
+}
+
+func (p *program) roomBytes() int64 {
+	return p.stored.Coding.Plain().Bytes(p.row+2*int64(p.rule.Least)) * int64(p.streams)
+}
+
+func (p *program) Stages() []flow.Stage { return p.stages }
+
+// share returns the samples of a task of the first stage.
+func (p *program) share(task int) signal.Box {
+	skipped, from := task%p.groups*p.streams, p.bounds.From+int64(task/p.groups)*p.samples
+	return signal.Box{
+		Stream: p.bounds.Stream + skipped, Streams: min(p.streams, p.bounds.Streams-skipped),
+		From: from, To: min(from+p.samples, p.bounds.To),
+	}
+}
+
+func innerTask(t flow.Task) flow.Task { return flow.Task{Stage: t.Stage - 1, Index: t.Index} }
+
+// Needs has every later task wait for the whole first stage, since only the method knows which times lie behind its weights.
+func (p *program) Needs(t flow.Task) []flow.Need {
+	if t.Stage == 0 {
+		return nil
+	}
+	needs := []flow.Need{{To: p.stages[0].Tasks}}
+	for _, need := range p.inner.Needs(innerTask(t)) {
+		need.Stage++
+		needs = append(needs, need)
+	}
+	return needs
+}
+
+func (p *program) Reads(t flow.Task) []flow.Read {
+	if t.Stage == 0 {
+		return []flow.Read{{Box: widened(p.share(t.Index), p.rule, p.bounds)}}
+	}
+	return p.inner.Reads(innerTask(t))
+}
+
+func (p *program) Run(ctx context.Context, t flow.Task, outer flow.Env) (flow.Proof, error) {
+	if t.Stage == 0 {
+		return p.survey(ctx, t.Index, outer)
+	}
+	e := &env{Env: outer, program: p, tiles: map[int][]signal.Gap{}}
+	return p.inner.Run(recipe.WithFill(ctx, e.gaps), innerTask(t), e)
+}
+
+func (p *program) Check(proofs [][]flow.Proof) error {
+	if slices.ContainsFunc(proofs[0], func(one flow.Proof) bool { return len(one) != countBytes }) {
+		return proof.Failed("a task's proof is cut short")
+	}
+	return p.inner.Check(proofs[1:])
+}
+
+// runBytes is the size of a run in a tile: its stream, its first sample and its end.
+const runBytes = 3 * 8
+
+// labels returns those of a task's seal. No other stage has the number -2.
+func (p *program) labels(task int) []int { return []int{int(p.seed), -2, task} }
+
+// survey keeps the fill of one share as a tile.
+func (p *program) survey(ctx context.Context, task int, env flow.Env) (flow.Proof, error) {
+	share, coding, room := p.share(task), p.stored.Coding.Plain(), env.Scratch(int(p.roomBytes()))
+	known, err := p.recipe.StoredGaps(ctx, widened(share, p.rule, p.bounds))
+	if err != nil {
+		return nil, err
+	}
+	var found []signal.Gap
+	for from := share.From; from < share.To; from += p.row {
+		own := share.Clip(from, from+p.row)
+		wide := widened(own, p.rule, p.bounds)
+		samples := room[:coding.BoxBytes(wide)]
+		if err := env.Read(ctx, flow.Read{Box: wide}, samples); err != nil {
+			return nil, err
+		}
+		runs := outside(find(samples, wide, coding, p.rule, p.rule.Least), known, int64(p.rule.Least)/coding.Values())
+		found = signal.ClipGaps(found, runs, own)
+	}
+	var numbers []int64
+	var count int64
+	for _, run := range signal.JoinInTime(found) {
+		numbers, count = append(numbers, int64(run.Stream), run.From, run.To), count+run.To-run.From
+	}
+	tile := env.Keep([]int{proof.SealBytes + 8*len(numbers)})[0]
+	copy(tile[proof.SealBytes:], signal.As[byte](numbers))
+	proof.Seal(tile, p.labels(task)...)
+	return binary.LittleEndian.AppendUint64(nil, uint64(count)), nil
+}
+
+// Report returns a warning of how much fill a job found, if it found any, and the proofs of the stages after the one that sought it.
+// They must have passed their Check.
+func Report(r *recipe.Recipe, proofs [][]flow.Proof) (warning string, later [][]flow.Proof) {
+	if !r.FindsFill() {
+		return "", proofs
+	}
+	var samples float64
+	for _, one := range proofs[0] {
+		samples += float64(binary.LittleEndian.Uint64(one))
+	}
+	if samples == 0 {
+		return "", proofs[1:]
+	}
+	if r.Search != nil {
+		r = r.Search.Filterbank
+	}
+	all := r.Reads()
+	share := samples / float64(all.Len()) / float64(all.Streams)
+	return fmt.Sprintf("%.3g%% of the input is runs of one value, as a recorder writes for what it has lost, and was taken as absent", 100*share), proofs[1:]
+}
