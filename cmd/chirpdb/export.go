@@ -56,6 +56,7 @@ or profile go beside its .npy, in NAME.weights.npy. The file appears whole or no
 	o.part.add(cmd)
 	cmd.Flags().Var((*nonEmpty)(&o.label), "label", "write each of your results with this `label`; {} in the file's name stands for its own")
 	cmd.Flags().IntVar(&o.export.Bits, "bits", 0, "`bits` of a value in .fil or .sf: 32 (the default) or 8")
+	cmd.Flags().StringVar(&o.export.Feeds, "feeds", "", "for four products in .ar or .sf, the `kind` of feeds if the header has no FD_POLN: linear or circular")
 	cmd.Flags().IntVar(&o.export.Products, "products", 0, "1 for total power, or 4 (default: all the `products`, but total power in a 32-bit .fil)")
 	cmd.Flags().Float64SliceVar(&o.dms, "dm", nil, "of a search's series, write only those at these `DMs`")
 	root.AddCommand(cmd)

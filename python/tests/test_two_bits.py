@@ -59,10 +59,19 @@ def test_an_exported_stretch_keeps_the_fluence(db, recording, name, tmp_path, fi
     assert rise(db, db.ingest_files(name, tmp_path / file)) == pytest.approx(RISE, rel=0.12)
 
 
-def test_copies_keep_the_recorded_bits_and_their_gaps(db, recording, name, tmp_path):
+def with_a_gap(db, recording, name):
+    """Return a 2-bit signal that is the recording, and then the same with a gap."""
     samples = np.array(recording[:])
     samples[101:203, 0, 1] = 0
-    copy = db.ingest(name, samples, like=recording)
+    db.ingest(name, recording)
+    return db.ingest(name, samples, append=True)
+
+
+def test_copies_keep_the_recorded_bits_and_their_gaps(db, recording, name, tmp_path):
+    gapped = with_a_gap(db, recording, f"{name}.gapped")
+    samples = np.array(gapped[:])
+    assert (samples == 0).sum() == 102
+    copy = db.ingest(name, samples, like=gapped)
     db.export(copy, tmp_path / "copy.npy")
     assert np.array_equal(np.load(tmp_path / "copy.npy"), samples)
     for signal in copy, db.ingest_files(f"{name}.file", tmp_path / "copy.npy"), db.ingest(f"{name}.again", copy):
@@ -70,7 +79,22 @@ def test_copies_keep_the_recorded_bits_and_their_gaps(db, recording, name, tmp_p
         assert np.array_equal(signal[:], samples)
         assert np.array_equal(signal.weights[:] == 0, samples == 0)
     longer = db.ingest(f"{name}.again", np.array(samples[:1001]), append=True)
-    assert np.array_equal(longer[SAMPLES:], samples[:1001])
+    assert np.array_equal(longer[len(samples) :], samples[:1001])
+
+
+def test_only_a_recordings_own_samples_are_kept_at_two_bits(db, recording, name):
+    def bits(array):
+        return db.ingest(name, array, like=recording).info["coding"]["bits"]
+
+    assert [bits(x) for x in (recording[:], recording[500:9000][7:], np.array(recording[500:9000]))] == [2, 2, 2]
+    for part in slice(None), slice(500, 9000):
+        clipped = np.clip(np.array(recording[part]).view("f4"), -1, 1).view("c8")
+        impulse, blanked = np.zeros_like(clipped), recording[part]
+        impulse[100], blanked[100:200] = 1 + 1j, 0
+        assert [bits(x) for x in (clipped, impulse, blanked, np.array(blanked))] == [32] * 4
+    assert bits(-np.array(recording[:])) == 32
+    stored = db.ingest(name, impulse, like=recording)
+    assert np.allclose(db.fft(stored).result[:], np.fft.fft(impulse, axis=0), atol=1e-5)
 
 
 def test_changed_samples_are_not_rounded_to_two_bits(db, recording, name, tmp_path):
@@ -90,10 +114,8 @@ def test_sql_sums_keep_the_fluence(db, recording):
 
 
 def test_zeros_outside_a_files_gaps_do_not_become_a_level(db, recording, name, tmp_path):
-    samples = np.array(recording[:])
-    samples[101:203, 0, 1] = 0
-    db.export(db.ingest(name, samples, like=recording), tmp_path / "zeroed.npy")
-    np.load(tmp_path / "zeroed.npy", mmap_mode="r+")[150:160, 0, 0] = 0
+    db.export(with_a_gap(db, recording, name), tmp_path / "zeroed.npy")
+    np.load(tmp_path / "zeroed.npy", mmap_mode="r+")[SAMPLES + 150 : SAMPLES + 160, 0, 0] = 0
     with pytest.raises(chirpdb.Error, match="none of the 2-bit levels"):
         db.ingest_files(f"{name}.file", tmp_path / "zeroed.npy")
 

@@ -128,6 +128,7 @@ func TestAnArchiveDescribesItsOwnPulsarAndFeeds(t *testing.T) {
 	} {
 		header := map[string]string{"SOURCE": c.source, "FD_POLN": c.feeds, "RM": "7"}
 		e, _ := folded(t, header, recipe.Args{Polyco: binaryPolyco("1", 427), Par: "F0 44\n", Pulsar: c.pulsar})
+		e.Feeds = ""
 		file, _ := written(t, e, "x.ar")
 		rm, _ := strconv.ParseFloat(card(file, "RM"), 64)
 		if angle, err := strconv.ParseFloat(card(file, "FD_SANG"), 64); err != nil || angle != c.angle || rm != c.rm || card(file, "SRC_NAME") != c.name {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -166,6 +167,34 @@ func TestNoEpochLiesInALeapSecondOrBetweenPredictors(t *testing.T) {
 			if epoch.Leap || !covered || math.Abs(math.Remainder(turns, 1)) > 1e-6 || math.Abs(epoch.Sub(m.Start)-float64(subint)/100) > 1.5 {
 				t.Fatalf("by %s, sub-integration %d has the epoch %v, at %g turns", name, subint, epoch, turns)
 			}
+		}
+	}
+}
+
+// The polyco's phase has 0.016 times the square of the minutes, and one period can't stand for that over a long delay.
+func TestAChannelIsTurnedByThePhaseThatPassesInItsDelay(t *testing.T) {
+	_, timing := folded(t, nil, recipe.Args{Polyco: binaryPolyco("1", 430)})
+	epoch, period := timing.Epoch(2, 430)
+	for _, seconds := range []float64{-20, 0.5, 20} {
+		want := seconds/period - 0.016*seconds*seconds/3600
+		if got := timing.TurnsSince(seconds, epoch, 430); math.Abs(math.Remainder(got-want, 1)) > 1e-6 {
+			t.Errorf("%g s are %.6f of a turn, want %.6f", seconds, got, math.Mod(want, 1))
+		}
+	}
+}
+
+func TestFourProductsAreExportedOnlyWithTheirFeeds(t *testing.T) {
+	for _, c := range []struct{ header, option, want string }{
+		{"", "", ""}, {"", "circular", "CIRC"}, {"", "elliptical", ""}, {"CIRC", "", "CIRC"}, {"LIN", "circular", ""}, {"LIN", "linear", "LIN"},
+	} {
+		e, _ := folded(t, nil, recipe.Args{Polyco: binaryPolyco("1", 430)})
+		e.Meta.Header, e.Feeds = map[string]string{"FD_POLN": c.header}, c.option
+		if c.want != "" {
+			if file, _ := written(t, e, "x.ar"); card(file, "FD_POLN") != c.want {
+				t.Errorf("%+v gave %s", c, card(file, "FD_POLN"))
+			}
+		} else if _, err := e.Write(t.Context(), filepath.Join(t.TempDir(), "x.ar")); err == nil || !strings.Contains(err.Error(), "--feeds") {
+			t.Errorf("%+v gave %v", c, err)
 		}
 	}
 }

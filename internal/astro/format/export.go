@@ -47,6 +47,8 @@ type Export struct {
 
 	// Bits is 8 or 32, and Products is 1 for the total power or else all. 0 is the format's default.
 	Bits, Products int
+	// Feeds says whether they are linear or circular, for PSRFITS of a signal whose header does not.
+	Feeds string
 	// InSeries makes a DADA file one of a series, which has the whole signal's start and an offset.
 	InSeries bool
 	// Simulated says that no telescope pointed anywhere, so a DADA file may lack a position with no note.

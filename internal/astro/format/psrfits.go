@@ -2,13 +2,35 @@ package format
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"strconv"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 )
 
 // This file has what PSRFITS's fold and search modes share.
+
+// settleFeeds refuses four products of unknown feeds. PSRFITS must name those, and the wrong ones would turn circular polarisation into linear.
+func (e *exporting) settleFeeds() error {
+	m, told := &e.Meta, signal.Meta{Header: map[string]string{"FD_POLN": e.Feeds}}
+	switch stated := m.LinearFeeds() || m.CircularFeeds(); {
+	case e.Feeds == "" && e.products(m.NPol) == 4 && !m.KnowsStokes():
+		return errs.Invalid.Errorf("four products need to say whether the feeds are linear or circular, and the header's FD_POLN is %.20q: "+
+			"give --feeds linear or --feeds circular, and `chirpdb amend` the recording's FD_POLN for later jobs", m.Header["FD_POLN"])
+	case e.Feeds == "":
+		return nil
+	case !told.KnowsStokes():
+		return errs.Invalid.Errorf("--feeds is %.20q: give linear or circular", e.Feeds)
+	case stated && m.CircularFeeds() != told.CircularFeeds():
+		return errs.Invalid.Errorf("--feeds is %.20s, and the header says otherwise: leave it out, or amend the recording's FD_POLN and run the job again", e.Feeds)
+	}
+	maps.Copy(told.Header, m.Header)
+	told.Header["FD_POLN"] = e.Feeds
+	m.Header = told.Header
+	return nil
+}
 
 // psrfitsPrimary returns the primary header, for some OBS_MODE.
 func psrfitsPrimary(m signal.Meta, mode, telescope string, at signal.Position) []byte {

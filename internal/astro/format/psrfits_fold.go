@@ -40,7 +40,7 @@ func archiveOutput(ctx context.Context, e *exporting) (output, error) {
 	case e.From%bins != 0 || m.Samples%bins != 0:
 		return output{}, errs.Invalid.Errorf(".ar holds whole sub-integrations; use --from and --duration, or multiples of %d for --start and --samples", bins)
 	}
-	if err := requireMJD(m.Start, m.Rate); err != nil {
+	if err := cmp.Or(requireMJD(m.Start, m.Rate), e.settleFeeds()); err != nil {
 		return output{}, err
 	}
 	timing, err := e.Timing(ctx)
@@ -52,6 +52,7 @@ func archiveOutput(ctx context.Context, e *exporting) (output, error) {
 	if timing.Args.Par == "" { // with no ephemeris, PSRCHIVE joins bands bin by bin, whatever their epochs
 		a.epochs, a.lag = timing.Shared(m.FreqMHz)
 	}
+	a.noteChangeOfPeriod()
 	header, rows := a.header(), m.Samples/bins
 	a.at = int64(len(header))
 	return output{
@@ -238,7 +239,10 @@ func (a *archive) encode(t subintTable, delay *rotation, row subintRow, first in
 		}
 		putFloat64(row.frequencies, channel, m.ChannelFreq(first+int(channel)))
 		putFloat32(row.weights, channel, weight)
-		turns := a.lag + a.removedDelay(first+int(channel))/period
+		turns := a.lag
+		if removed := a.removedDelay(first + int(channel)); removed != 0 {
+			turns += a.timing.TurnsSince(removed, epoch, m.FreqMHz)
+		}
 		partial := weight > 0 && slices.Contains(counts, 0)
 		for product := range t.products {
 			values, stream := src.product(m, int(channel), int(product), int(t.products), total), product*t.channels+channel
@@ -262,6 +266,22 @@ func (a *archive) removedDelay(channel int) float64 {
 	}
 	mhz, centre := a.Meta.ChannelFreq(channel), a.Meta.FreqMHz
 	return recipe.DispersionConstant * dmOf(a.Meta) * (1/(mhz*mhz) - 1/(centre*centre))
+}
+
+// noteChangeOfPeriod warns if PSRCHIVE, which aligns channels at one period, would leave the outer ones apart.
+func (a *archive) noteChangeOfPeriod() {
+	const harmless = 5e-4 // turns
+	m, bins, worst := a.Meta, int64(a.Meta.Bins), 0.0
+	for subint := a.From / bins; subint < (a.From+m.Samples)/bins && a.timing.Aligned(); subint += max(1, m.Samples/bins/64) {
+		epoch, period := a.timing.Epoch(subint, m.FreqMHz)
+		for _, channel := range []int{0, m.NChan - 1} {
+			delay := a.removedDelay(channel)
+			worst = max(worst, math.Abs(math.Remainder(a.timing.TurnsSince(delay, epoch, m.FreqMHz)-delay/period, 1)))
+		}
+	}
+	if worst > harmless {
+		a.note("the period changes during the sweep, so PSRCHIVE will align the outer channels up to %.2g of a turn out: take each channel's arrival time, and don't add the channels", worst)
+	}
 }
 
 // fillEmptyBins gives bins with no data the mean of the rest, since an archive has no weights for bins.

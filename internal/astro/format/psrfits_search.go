@@ -27,10 +27,10 @@ func rowLength(m signal.Meta) int64 {
 
 // searchOutput writes a filterbank as PSRFITS search mode.
 func searchOutput(_ context.Context, e *exporting) (output, error) {
-	m := e.Meta
-	if err := requireFilterbank(m, ".sf"); err != nil {
+	if err := cmp.Or(requireFilterbank(e.Meta, ".sf"), e.settleFeeds()); err != nil {
 		return output{}, err
 	}
+	m := e.Meta
 	if err := requireMJD(m.Start, m.Rate); err != nil {
 		return output{}, err
 	}

@@ -24,7 +24,7 @@ func powerAt(stream int, at int64) float32 {
 // detected has four products of powerAt.
 func detected(kind signal.Kind, channels int, samples int64) Export {
 	m := codes{samples: int(samples), channels: channels, pols: 4, dims: 1, bits: 32}.meta(kind, 40)
-	return Export{Meta: m, To: samples, Read: func(_ context.Context, box signal.Box, dst []byte) error {
+	return Export{Meta: m, To: samples, Feeds: "linear", Read: func(_ context.Context, box signal.Box, dst []byte) error {
 		for i := range int64(len(dst) / 4) {
 			signal.As[float32](dst)[i] = powerAt(box.Stream+int(i/box.Len()), box.From+i%box.Len())
 		}

@@ -134,6 +134,20 @@ func (r reading) borneOut(other reading) bool {
 	return math.Abs(r.hz/other.hz-1) <= floatNoise
 }
 
+// mayBeRoundedFrom reports whether a header's bandwidth may be what is left of the rate of an interval that is exact, as 62 is of 0.016.
+// A short interval is as likely to be exact unless the bandwidth is far rounder, and a longer one only if it is far rounder itself.
+func (r reading) mayBeRoundedFrom(interval reading) bool {
+	const short, rounder = 3, 4
+	dropped := (interval.hz/r.hz - 1) / r.lastPlace() // up to 1 if it was rounded, and 2 if it was cut
+	switch {
+	case r.interval || r.key == "--bw" || !interval.interval || math.Abs(interval.hz/r.hz-1) <= floatNoise || dropped < -1.002 || dropped >= 2:
+		return false
+	case interval.digits <= short:
+		return interval.oddPart < rounder*r.oddPart
+	}
+	return rounder*interval.oddPart <= r.oddPart
+}
+
 // exactOf returns the reading of which the other is a rounding.
 func exactOf(a, b reading) (_ reading, ok bool) {
 	switch {
@@ -253,6 +267,9 @@ func (f *fields) unrounded(better, other reading) float64 {
 		f.failf("%s %s implies %.15g samples a second, but looks rounded from %.15g; give the true rate with --sample-rate HZ", better.key, better.text, better.hz, hz)
 	case better.key != "--bw" && rival != 0 && math.Abs(rival/better.hz-1) > floatNoise:
 		f.failf("%s %s implies %.15g samples a second, but may be rounded from %.15g; give the true rate with --sample-rate HZ", better.key, better.text, better.hz, rival)
+	case better.mayBeRoundedFrom(other):
+		f.failf("%s %s implies %.15g samples a second and %s %s implies %.15g, and either may be the other rounded; give the true rate with --sample-rate HZ",
+			better.key, better.text, better.hz, other.key, other.text, other.hz)
 	case !better.borneOut(other):
 		f.failf("%s %s implies %.15g samples a second, but may be rounded, and no other key has the digits to tell; give the true rate with --sample-rate HZ", better.key, better.text, better.hz)
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"strconv"
+	"strings"
 	"testing"
 )
 
@@ -143,6 +144,16 @@ func TestABandwidthThatIsRoundedToAWholeNumberGivesNoWrongRate(t *testing.T) {
 			if err := wrongRate(t, channels, keys{"BW": mhz, "TSAMP": microseconds}); err != nil {
 				t.Error(err)
 			}
+		}
+	}
+}
+
+func TestAWholeBandwidthDoesNotOverruleAnIntervalThatMayBeExact(t *testing.T) {
+	for mhz, microseconds := range map[string]string{"62": "0.016", "33": "0.03", "133": "0.0075", "267": "0.00375", "266": "0.00375", "56": "0.018", "49": "0.02048"} {
+		c := randomCodes(1, 8, 1, 1, 2, 8)
+		file := save(t, dadaBytes(c.dadaKeys().with(keys{"BW": mhz, "TSAMP": microseconds}), make([]byte, 16)))
+		if _, err := read(file, Overrides{}, 8); err == nil || !strings.Contains(err.Error(), "--sample-rate") {
+			t.Errorf("BW %s with TSAMP %s gave %v", mhz, microseconds, err)
 		}
 	}
 }

@@ -126,6 +126,9 @@ func New(c Config) (*Pulsar, error) {
 		"DM":     strconv.FormatFloat(c.DM, 'g', -1, 64),
 		"PERIOD": strconv.FormatFloat(c.Period, 'g', -1, 64),
 	}
+	if m.NPol == 2 {
+		p.meta.Header["FD_POLN"] = "LIN"
+	}
 	if c.Telescope != "" {
 		p.meta.Header["TELESCOPE"] = c.Telescope
 	}

@@ -14,18 +14,21 @@ const significant = 6
 type noise struct{ level, sigma float64 }
 
 // noiseOf leaves out NaNs, and values that are far from the median.
-func noiseOf(values []float64) noise {
+func noiseOf(values []float64) noise { return noiseOver(values, 0) }
+
+// noiseOver is noiseOf for noise that is known to have at least some deviation.
+func noiseOver(values []float64, least float64) noise {
 	const sigmasPerMAD, farthest = 1.4826, 5
 	values = known(values)
 	median, deviations := quantile(values, 0.5), make([]float64, len(values))
 	for i, v := range values {
 		deviations[i] = math.Abs(v - median)
 	}
-	if limit := farthest * sigmasPerMAD * quantile(deviations, 0.5); limit > 0 {
+	if limit := farthest * max(least, sigmasPerMAD*quantile(deviations, 0.5)); limit > 0 {
 		values = slices.DeleteFunc(values, func(v float64) bool { return math.Abs(v-median) > limit })
 	}
 	level, sigma := stat.PopMeanStdDev(values, nil)
-	return noise{level, sigma}
+	return noise{level, max(sigma, least)}
 }
 
 // series gives the signal-to-noise of any run of some values. It holds their running sum, in standard deviations.

@@ -12,29 +12,44 @@ import (
 type foldedPulse struct {
 	boxcar
 	bins int
+	// off is the noise of the profile that it was found in.
+	off noise
 }
 
-// findPulse takes the noise from bins that are away from the pulse.
-func findPulse(profile []float64) foldedPulse {
-	p := foldedPulse{bestBoxcar(slices.Concat(profile, profile), len(profile)/2), len(profile)}
+// findPulse takes the noise from bins that are away from the pulse, but no less than some deviation.
+func findPulse(profile []float64, leastSigma float64) foldedPulse {
+	p := foldedPulse{boxcar: bestBoxcar(slices.Concat(profile, profile), len(profile)/2), bins: len(profile)}
 	p.first %= p.bins
-	p.snr = p.noise(profile).series(slices.Concat(profile, profile)).snr(p.first, p.count)
+	first, count := p.away()
+	p.off = noiseOver(turned(profile, first, count), leastSigma)
+	p.snr = p.off.series(slices.Concat(profile, profile)).snr(p.first, p.count)
 	return p
 }
 
-// evenNoise returns a profile in which all bins have one noise, however much of each band gaps have
-// taken from them. The baselines are measured away from the pulse, which a first pass finds.
-func evenNoise(bands cells) []float64 {
-	bins := len(bands.power[0])
-	first, count := findPulse(aboveBaselines(bands, 0, bins)).away()
-	return aboveBaselines(bands, first, count)
+// measure returns the pulse of so many seconds of a profile, and its bins as they are if all have one noise, however much
+// of each band gaps have taken from them. The baselines are measured away from the pulse, which a first pass finds.
+func (s Signal) measure(bands cells, seconds float64) (p foldedPulse, even []float64) {
+	rough, _ := aboveBaselines(bands, 0, len(bands.power[0]))
+	first, count := findPulse(rough, 0).away()
+	even, baselines := aboveBaselines(bands, first, count)
+	p = findPulse(even, s.leastSigma(bands, seconds, first, count))
+	if p.snr > 0 { // one that noise could give is lowered to what it is worth, given the error of the level and the tail of a sum of powers
+		first, count = p.away()
+		widened := math.Sqrt(1 + float64(p.count)/float64(len(known(turned(even, first, count)))))
+		baseline := mean(turned(baselines, p.first, p.count)) * math.Sqrt(float64(p.count)) / p.off.sigma
+		if worth := gaussianSNR(p.snr/widened, baseline); worth < significant {
+			p.snr = min(p.snr, worth)
+		}
+	}
+	return p, even
 }
 
 // aboveBaselines adds up each band's power above its mean in some bins, and divides each
-// bin by its noise, which is in proportion to those means. A bin with no weight is NaN.
-func aboveBaselines(bands cells, first, count int) []float64 {
+// bin by its noise, which is in proportion to those means. It also returns what it took away, in the same unit. A bin with no weight is NaN.
+func aboveBaselines(bands cells, first, count int) (above, baselines []float64) {
 	bins := len(bands.power[0])
-	above, weights, variances := make([]float64, bins), make([]float64, bins), make([]float64, bins)
+	above, baselines = make([]float64, bins), make([]float64, bins)
+	weights, variances := make([]float64, bins), make([]float64, bins)
 	for r, power := range bands.power {
 		weight := floats.Sum(turned(bands.weights[r], first, count))
 		if weight == 0 {
@@ -42,14 +57,15 @@ func aboveBaselines(bands cells, first, count int) []float64 {
 		}
 		level := floats.Sum(turned(power, first, count)) / weight
 		floats.Add(above, power)
-		floats.AddScaled(above, -level, bands.weights[r])
+		floats.AddScaled(baselines, level, bands.weights[r])
 		floats.AddScaled(variances, level*level, bands.weights[r])
 		floats.Add(weights, bands.weights[r])
 	}
 	for bin := range above {
-		above[bin] /= math.Sqrt(cmp.Or(variances[bin], weights[bin]))
+		sigma := math.Sqrt(cmp.Or(variances[bin], weights[bin]))
+		above[bin], baselines[bin] = (above[bin]-baselines[bin])/sigma, baselines[bin]/sigma
 	}
-	return above
+	return above, baselines
 }
 
 // away returns the bins that are clear of the pulse and its wings: at least a quarter of the turn.
@@ -72,7 +88,7 @@ func (p foldedPulse) window(profile []float64, zoomed bool) (first, count int) {
 	}
 	const leastReach, widthsBeyond = 12, 3
 	first, reach := int(p.middle())-p.bins/2, 0.0
-	sums := p.noise(profile).series(turned(profile, first, p.bins))
+	sums := p.off.series(turned(profile, first, p.bins))
 	for i := range p.bins - p.count + 1 {
 		if sums.snr(i, p.count) >= significant {
 			reach = max(reach, math.Abs(boxcar{first: i, count: p.count}.middle()-float64(p.bins/2)))

@@ -70,8 +70,7 @@ func Profile(ctx context.Context, s Signal) (*Figure, error) {
 	}
 	byBand := sums.means()
 	total := flatten([][]float64{columnMeans(byBand)})[0]
-	even := evenNoise(sums)
-	pulse := findPulse(even)
+	pulse, even := s.measure(sums, seconds*float64(len(byTime))/float64(max(1, subints)))
 	first, count := pulse.window(even, !s.Unzoomed)
 	cut := func(values []float64) []float64 { return turned(values, first, count) }
 	turns := func(bins float64) float64 { return bins / float64(pulse.bins) }
@@ -103,7 +102,10 @@ func Profile(ctx context.Context, s Signal) (*Figure, error) {
 		y, xLabel = y+140, ""
 	}
 	top := max(y+110, 250)
-	if s.NPol != 4 {
+	if s.NPol == 4 && !s.KnowsStokes() {
+		f.Caption += "; total power only, since no FD_POLN names the feeds"
+	}
+	if s.NPol != 4 || !s.KnowsStokes() {
 		addCurve(f.add(left, y, right, top, xLabel, relativePower), cut(total), phase)
 		return f, nil
 	}

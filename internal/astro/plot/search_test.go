@@ -40,7 +40,7 @@ func TestAPulseIsCentredAndMeasured(t *testing.T) {
 		{profile(10, [2]int{200, 16}, [2]int{700, 6}), 40, 208, 1000, bins},
 		{profile(0), 3, 512, bins, bins},
 	} {
-		p := findPulse(c.values)
+		p := findPulse(c.values, 0)
 		first, count := p.window(c.values, true)
 		off := math.Remainder(float64(first+count/2-c.middle), bins)
 		if math.Abs(p.snr-c.snr) > 1.5+0.1*c.snr || math.Abs(off) > 1+float64(p.count)/8 || count < c.few || count > c.count {
@@ -67,7 +67,7 @@ func TestPolarisationIsTheSameHoweverItIsStored(t *testing.T) {
 		s := formula(m, func(stream int, i int64) complex128 {
 			return complex(float64(50+stream)+0.1*gauss(stream, i)+map[int64]float64{7: c.products[stream%4]}[i%64], 0)
 		})
-		p, err := s.polarisation(t.Context(), foldedPulse{boxcar{first: 7, count: 1}, 64})
+		p, err := s.polarisation(t.Context(), foldedPulse{boxcar: boxcar{first: 7, count: 1}, bins: 64})
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -60,5 +60,6 @@ func StrengthOf(ctx context.Context, s Signal) (Strength, error) {
 		}
 		total.add(sums)
 	}
-	return findPulse(evenNoise(total)).strength(), nil
+	pulse, _ := s.measure(total, s.SecondsBefore(s.Samples/bins*bins))
+	return pulse.strength(), nil
 }

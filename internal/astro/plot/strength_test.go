@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"gonum.org/v1/gonum/stat/distuv"
+
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 )
 
@@ -29,6 +31,40 @@ func TestAProfilesStrengthTakesEverySubintegration(t *testing.T) {
 		}
 		if got.Seen && (math.Abs(got.SNR/want-1) > 0.08 || math.Abs(got.Phase*bins-first-width/2) > 2 || math.Abs(got.Width*bins-width) > 3) {
 			t.Errorf("a pulse of S/N %.1f gave %+v", want, got)
+		}
+	}
+}
+
+// Each value is the mean of some powers of noise in one polarisation, and a pulse may add to the first bin.
+func TestNoiseHasNoPulseHoweverFewItsBinsOrSpectra(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 4))
+	for _, c := range []struct{ bins, channels, spectra int }{{4, 64, 100}, {8, 64, 100}, {32, 16, 100}, {8, 1, 1000}, {16, 1, 1000}, {256, 1, 1}} {
+		m := signal.Meta{
+			Kind: signal.Profile, Coding: signal.Float32, Samples: int64(c.bins), Bins: c.bins, NChan: c.channels, NPol: 1,
+			FreqMHz: 1400, BWMHz: float64(c.channels), Rate: 1e6 / float64(c.spectra),
+		}
+		powers := distuv.Gamma{Alpha: float64(c.spectra), Beta: float64(c.spectra), Src: random}
+		measure := func(snr float64) Strength {
+			values := make([]float64, c.bins*c.channels)
+			for i := range values {
+				values[i] = powers.Rand()
+				if i%c.bins == 0 {
+					values[i] += snr / math.Sqrt(float64(c.channels*c.spectra))
+				}
+			}
+			got, err := StrengthOf(t.Context(), formula(m, func(stream int, i int64) complex128 { return complex(values[stream*c.bins+int(i)], 0) }))
+			if err != nil {
+				t.Fatal(err)
+			}
+			return got
+		}
+		for range 300 {
+			if got := measure(0); got.Seen {
+				t.Fatalf("%+v: noise gave %+v", c, got)
+			}
+		}
+		if got := measure(50); !got.Seen || got.SNR < 25 || got.SNR > 75 {
+			t.Errorf("%+v: a pulse of S/N 50 gave %+v", c, got)
 		}
 	}
 }

@@ -51,7 +51,7 @@ func TestAPhaseThatNoPredictorFollowsIsRefused(t *testing.T) {
 	t.Parallel()
 	short := scan
 	short.To = short.From
-	if _, err := predict(t, pulsar+"GLEP_1 60370.5208\nGLPH_1 0.005\n", short, 1399, 1401); err == nil || !strings.Contains(err.Error(), "misses the ephemeris") {
+	if _, err := predict(t, pulsar+"TZRSITE gbt\nTZRFRQ 1400\nGLEP_1 60370.5208\nGLPH_1 0.005\n", short, 1399, 1401); err == nil || !strings.Contains(err.Error(), "misses the ephemeris") {
 		t.Errorf("a step in phase gave %v", err)
 	}
 }

@@ -36,11 +36,11 @@ func predict(t *testing.T, par string, scan polyco.Scan, lowMHz, highMHz float64
 
 func TestAByteOrderMarkChangesNoPredictor(t *testing.T) {
 	t.Parallel()
-	want, err := predict(t, pulsar, scan, 1399, 1401)
+	want, err := predict(t, timed, scan, 1399, 1401)
 	if err != nil {
 		t.Fatal(err)
 	}
-	if got, err := predict(t, "\ufeff"+pulsar, scan, 1399, 1401); got != want {
+	if got, err := predict(t, "\ufeff"+timed, scan, 1399, 1401); got != want {
 		t.Errorf("got %.100q and %v, want %.100q", got, err, want)
 	}
 }
@@ -81,8 +81,8 @@ func TestEachProgramsSpellingGivesTheSamePhases(t *testing.T) {
 func TestTheBoundOnTheDriftBetweenTimeScalesIsTempo2s(t *testing.T) {
 	t.Parallel()
 	for _, orbit := range []string{"", "BINARY ELL1\nA1 0.5\nPB 0.2\nTASC 60370.4743\n"} {
-		firstTDB, lastTDB := phases(t, pulsar+orbit+"UNITS TDB\n")
-		firstTCB, lastTCB := phases(t, pulsar+orbit+"UNITS TCB\n")
+		firstTDB, lastTDB := phases(t, pulsar+orbit+"TZRSITE gbt\nTZRFRQ 1400\nUNITS TDB\n")
+		firstTCB, lastTCB := phases(t, pulsar+orbit+"TZRSITE gbt\nTZRFRQ 1400\nUNITS TCB\n")
 		drift := math.Abs(math.Remainder(lastTDB-firstTDB-(lastTCB-firstTCB), 1))
 		e, _ := polyco.Understand(strings.Replace(pulsar, "TZRMJD 55000.1\n", orbit, 1))
 		strict, lenient := scan, scan

@@ -44,6 +44,11 @@ func (m Meta) CircularFeeds() bool { return strings.HasPrefix(m.feeds(), "CIRC")
 // LinearFeeds reports whether it says that they are linear ones. It may say neither.
 func (m Meta) LinearFeeds() bool { return strings.HasPrefix(m.feeds(), "LIN") }
 
+// KnowsStokes reports whether four products give the Stokes parameters: they are those, or the feeds are known.
+func (m Meta) KnowsStokes() bool {
+	return m.Header["STATE"] == "Stokes" || m.LinearFeeds() || m.CircularFeeds()
+}
+
 // PlainFeedAngle returns the FD_SANG of a header that has none: that at which PSRCHIVE turns nothing.
 func (m Meta) PlainFeedAngle() float64 {
 	if m.CircularFeeds() {

@@ -160,23 +160,22 @@ func (p *program) survey(ctx context.Context, task int, env flow.Env) (flow.Proo
 	return binary.LittleEndian.AppendUint64(nil, uint64(count)), nil
 }
 
-// Report returns a warning of how much fill a job found, if it found any, and the proofs of the stages after the one that sought it.
-// They must have passed their Check.
-func Report(r *recipe.Recipe, proofs [][]flow.Proof) (warning string, later [][]flow.Proof) {
+// Share returns that of a job's input which is fill, and the proofs of the stages after the one that sought it. They must have passed their Check.
+func Share(r *recipe.Recipe, proofs [][]flow.Proof) (share float64, later [][]flow.Proof) {
 	if !r.FindsFill() {
-		return "", proofs
-	}
-	var samples float64
-	for _, one := range proofs[0] {
-		samples += float64(binary.LittleEndian.Uint64(one))
-	}
-	if samples == 0 {
-		return "", proofs[1:]
+		return 0, proofs
 	}
 	if r.Search != nil {
 		r = r.Search.Filterbank
 	}
 	all := r.Reads()
-	share := samples / float64(all.Len()) / float64(all.Streams)
-	return fmt.Sprintf("%.3g%% of the input is runs of one value, as a recorder writes for what it has lost, and was taken as absent", 100*share), proofs[1:]
+	for _, one := range proofs[0] {
+		share += float64(binary.LittleEndian.Uint64(one)) / float64(all.Len()) / float64(all.Streams)
+	}
+	return share, proofs[1:]
+}
+
+// Warning tells a user of such a share.
+func Warning(share float64) string {
+	return fmt.Sprintf("%.3g%% of the input is runs of one value, as a recorder writes for what it has lost, and was taken as absent", 100*share)
 }

@@ -4,11 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/cmplx"
 	"math/rand/v2"
 	"testing"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
-	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow/flowtest"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
@@ -136,11 +136,63 @@ func TestEchoesThatWeightsCannotFollowAreRefused(t *testing.T) {
 	}
 }
 
-func TestNoiseKeepsItsLevelThroughAMaskOfSingleBins(t *testing.T) {
+// within returns a response that is another in a sixteenth of the band, and flat elsewhere.
+func within(at func(float64) float64) func(float64) float64 {
+	return func(u float64) float64 {
+		if 0 <= u && u < 1.0/16 {
+			return at(u)
+		}
+		return 1
+	}
+}
+
+func TestAMaskOfSingleBinsIsRefusedWhereGapsWouldShiftTheLevel(t *testing.T) {
 	const samples = 1 << 18
-	s, err := periodicGaps(samples).through(t, foldOf(recipe.Args{}), realResponse(samples, randomMask(0.3)))
+	for name, at := range map[string]func(float64) float64{"the whole band": randomMask(0.3), "a part": within(randomMask(0.1))} {
+		for _, args := range []recipe.Args{{}, foldOf(recipe.Args{Channels: 16})} {
+			if _, err := periodicGaps(samples).through(t, args, realResponse(samples, at)); !errors.Is(err, errs.Invalid) {
+				t.Errorf("in %s, for %q: got %v", name, args.Output, err)
+			}
+		}
+	}
+	s, err := scan(1, samples, signal.Gap{Streams: 1, From: 5000, To: 6000}).through(t, recipe.Args{}, realResponse(samples, randomMask(0.3)))
 	if err != nil {
 		t.Fatal(err)
 	}
-	knownbug.Expect(t, "A real --response that changes from bin to bin shifts the level of a signal with gaps", s.run(t).unevenFold(t, 0))
+	if err := s.run(t).then(t, foldOf(dedisperse(0, ""))).unevenFold(t, 16); err != nil {
+		t.Error("with one short gap, by way of voltages:", err)
+	}
+}
+
+func TestNoiseFoldsFlatThroughAnEchoInAPartOfTheBand(t *testing.T) {
+	const samples = 1 << 21
+	levelled := func(u float64) float64 { return ripple(512)(u) / math.Sqrt(1.405) }
+	s, err := periodicGaps(samples).through(t, foldOf(recipe.Args{Channels: 16}), realResponse(samples, within(levelled)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := s.run(t).unevenFold(t, 6*16); err != nil {
+		t.Error(err)
+	}
+	narrow := func(u float64) float64 { return map[bool]float64{true: levelled(u), false: 1}[0 <= u && u < 1.0/64] }
+	if s, err = periodicGaps(samples).through(t, recipe.Args{}, realResponse(samples, narrow)); err != nil || s.GapDelays().Most < 512 {
+		t.Errorf("voltages have their gaps widened by %+v: %v", s.GapDelays(), err)
+	}
+}
+
+func TestNoiseFoldsFlatBesideACarrierOutsideTheBand(t *testing.T) {
+	const samples = 1 << 19
+	for _, amplitude := range []float64{5, 100} {
+		l := periodicGaps(samples)
+		for i, values := 0, signal.As[complex64](l.Data); i < samples; i++ {
+			if values[i] != 0 {
+				values[i] += complex64(cmplx.Rect(amplitude, 2*math.Pi*float64(i*5%16)/16))
+			}
+		}
+		band := dedisperse(0, recipe.Trim)
+		band.Band = fmt.Sprint(l.Meta.FreqMHz-l.Meta.BWMHz/4, ":", l.Meta.FreqMHz+l.Meta.BWMHz/4)
+		if err := l.then(t, foldOf(band)).unevenFold(t, 4); err != nil {
+			t.Errorf("a carrier of %g: %v", amplitude, err)
+		}
+	}
 }

@@ -19,6 +19,26 @@ func (b *Block) AtOwnFrequency() *Block {
 	return b
 }
 
+// DelayAcross returns the part of a band that a predictor's segment covers, and how much later a pulse arrives
+// at its lower edge than at its upper one, some seconds after Mid. All are 0 if it covers none.
+func (b *Block) DelayAcross(lowMHz, highMHz, seconds float64) (low, high, delay float64) {
+	const inside = 1e-12 // or rounding could put an edge outside
+	low = max(lowMHz, min(b.band[0], b.band[1])*(1+inside))
+	high = min(highMHz, max(b.band[0], b.band[1])*(1-inside))
+	var turns float64
+	var whole int64
+	for _, mhz := range []float64{low, high} {
+		edge, err := ParsePredictor(Predictor([]Block{*b}), mhz)
+		if err != nil || low >= high {
+			return 0, 0, 0
+		}
+		own, fraction := edge[0].Phase(seconds)
+		whole, turns = own-whole, fraction-turns
+	}
+	_, period := b.NearestTurn(seconds)
+	return low, high, (float64(whole) + turns) * period
+}
+
 // CentredOn returns the text of a predictor's segment with its FREQ_RANGE centred on some frequency, and the
 // same phases at every frequency. PSRCHIVE takes a predictor at the middle of that range, whatever the archive's band.
 func (b *Block) CentredOn(mhz float64) string {

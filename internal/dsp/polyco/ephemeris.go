@@ -2,6 +2,7 @@ package polyco
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"regexp"
 	"slices"
@@ -92,6 +93,19 @@ func (e Ephemeris) DM() (float64, error) {
 		return math.NaN(), errs.Invalid.Errorf("the ephemeris has no DM: add one, or give --dm")
 	}
 	return dm, nil
+}
+
+// variesDM matches the terms that change the DM with time, but for the solar wind, which nearly every file has.
+var variesDM = anyOf(`DM# DMX_# DM_[SC]1YR DMOFF _DM WAVDM# DMWX(SIN|COS)_# SX_# SWXDM_#`)
+
+// VariesDM names such a term that is not 0, if there is one.
+func (e Ephemeris) VariesDM() string {
+	for _, name := range slices.Sorted(maps.Keys(e)) {
+		if variesDM.MatchString(name) && floatOf(e[name]) != 0 {
+			return name
+		}
+	}
+	return ""
 }
 
 // CheckPulsar refuses the ephemeris of another pulsar than the one that a block predicts.

@@ -175,18 +175,19 @@ func (t *term) setNumber(text string) {
 	t.value, t.number = plainDigits(text), floatOf(text)
 }
 
-// readFit reads a fit flag, an uncertainty, or both.
+// readFit reads a fit flag, an uncertainty, or both. It passes over any further uncertainties, as tempo2 does.
 func (t *term) readFit(words []string) error {
 	if len(words) > 0 {
 		if t.flag = map[string]string{"0": "0", "1": "1", "2": "2", "N": "0", "Y": "1"}[words[0]]; t.flag != "" {
 			words = words[1:]
 		}
 	}
+	spare := !slices.ContainsFunc(words, func(word string) bool { return !isUncertainty(word) })
 	switch {
-	case t.kind > degrees && len(words) == 0:
+	case t.kind > degrees && len(words) == 0, t.kind == choice && spare:
 		t.flag = "" // tempo2 would take it for a name
 	case len(words) == 0, len(words) == 1 && isOverflow(words[0]):
-	case t.kind <= degrees && len(words) == 1 && isNumber(words[0]) && floatOf(words[0]) >= 0:
+	case t.kind <= degrees && (spare || len(words) == 1 && isNumber(words[0]) && floatOf(words[0]) >= 0):
 		t.uncertainty = plainDigits(words[0])
 	case t.kind <= degrees && !slices.ContainsFunc(words, isParameter):
 		return t.misread(plainNumber + ", in tempo2's unit, and after it only a fit flag and an uncertainty")
@@ -194,6 +195,11 @@ func (t *term) readFit(words []string) error {
 		return t.misread(ownLine)
 	}
 	return nil
+}
+
+// isUncertainty reports whether a word is a number that can be nothing else. A whole one could be a part of the value.
+func isUncertainty(word string) bool {
+	return isNumber(word) && floatOf(word) >= 0 && strings.ContainsAny(word, ".DdEe")
 }
 
 // readSeries reads several numbers. Any beyond those that tempo2 takes are flags or uncertainties.

@@ -138,6 +138,10 @@ func (m *Model) read(l line) error {
 	case remarked:
 		m.comment("#" + remark)
 	}
+	if isDefault(strings.Join(words, " ")) {
+		m.comment(body)
+		return nil
+	}
 	p, known := placeOf(words[0])
 	name := strings.ToUpper(words[0])
 	m.markedTDB, m.byPINT = m.markedTDB || marksTDB(name, words[1:]), m.byPINT || name == "DMDATA"
@@ -193,7 +197,8 @@ func (m *Model) readOther(l line, name string, words []string) error {
 	if len(words) > 0 && !selects && slices.ContainsFunc(words[1:], isParameter) {
 		return l.misread(ownLine)
 	}
-	if name == "EDOT" || foreign && slices.ContainsFunc(words, isParameter) { // tempo2 would try each word as a name
+	// tempo2 would try each word of a line that it does not know as a name.
+	if name == "EDOT" || foreign && slices.ContainsFunc(words, isParameter) || !ofTempo2sFit.MatchString(name) && passesForASeries(name) {
 		m.edits = append(m.edits, fmt.Sprintf("put # before line %d", l.at))
 	}
 	m.comment(strings.Join(append([]string{name}, words...), " "))

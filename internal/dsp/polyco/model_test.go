@@ -12,6 +12,7 @@ import (
 
 const (
 	lonePulsar = "PSRJ J1800-2400\nRAJ 18:00:02.2\nDECJ -24:00:37.7\nF0 250 1 1D-9\nPEPOCH 55000\nDM 3\n"
+	arrival    = "TZRSITE gbt\nTZRFRQ 1400\n"
 	tightOrbit = "BINARY BT\nA1 0.12\nPB 0.0756\nT0 55000.01\nE 0\nOM 0\n"
 )
 
@@ -91,7 +92,11 @@ func TestOtherProgramsEphemeridesAreRewrittenForTempo2(t *testing.T) {
 		{"", "EDOT 4.5e+34\n", ""},
 		{"", "BINARY bt\n" + orbit, "BINARY BTX\n" + orbit},
 		{"", tightOrbit + "ecc 0\nVARSIGMA 0.5\n", tightOrbit + "STIG 0.5\n"},
-		{"", "TZRMJD 55000.1\nPHOFF 0.216 1 0.1\n", "TZRMJD 55000.100000010000000000\n"},
+		{"", arrival + "TZRMJD 55000.1\nPHOFF 0.216 1 0.1\n", arrival + "TZRMJD 55000.100000010000000000\n"},
+		{"", "BINARY BTX\nA1 1\nPB 0.125\nT0 55000\n", "BINARY BTX\nA1 1\nFB0 9.25925925925925925925925925926e-05\nT0 55000\n"},
+		{"", "EQUAD -f 430_new 0.31\n", ""}, // from which tempo2 would take a spin
+		{"", "DMEQUAD -f L-wide 0.1\n", ""},
+		{"", "ORBWAVE_OM 1e-8\n", ""},
 		{"PEPOCH", "PEPOCH 2455000.5\n", "PEPOCH 55000\n"},
 		{"F0", "P1 0.016\nP0 0.004\n", "F0 250\nF1 -1e-12\n"},
 		{"F0", "F0 320\nP0 0.00312\n", "F0 320\n"},
@@ -121,6 +126,8 @@ func TestAnIncompleteOrInconsistentEphemerisIsRefused(t *testing.T) {
 		lonePulsar + "F0 250.1\n": "contradicts line 4", lonePulsar + "P0 0.00410\n": "contradicts line 4", lonePulsar + "F1 -1.0e-15\nP1 9.0e-20\n": "contradicts",
 		lonePulsar + "F1 -1.2\n": "Hz/s", lonePulsar + "PX 1 PMRA 2\n": "its own", lonePulsar + "UNITS TBD\n": "TBD", lonePulsar + "TIMEEPH IF98\n": "FB90",
 		lonePulsar + "GLF0_2 1e-6\nGLEP_1 55000\n": "needs GLEP_2", lonePulsar + "DMX_0003 0.1\nDMXR1_3 55000\n": "needs DMXR2_0003",
+		lonePulsar + "TZRMJD 55000\nTZRFRQ 0\n": "needs TZRSITE", lonePulsar + "TZRMJD 55000\nTZRSITE @\n": "needs TZRFRQ",
+		lonePulsar + "COORD B1950\n": "COORD", lonePulsar + "BINARY NONE\nPB 1\n": "BINARY", lonePulsar + "PX 1.5 1 0.1 20\n": "misread",
 		lonePulsar + "GLEP_40 55000\n": "GLEP_40", lonePulsar + "WAVE1 1 2\n": "WAVE_OM", lonePulsar + "SIFUNC 2\nIFUNC2 55000 1\n": "needs IFUNC1",
 		lonePulsar + "BINARY DD\nA1 1\nPB 1\nT0 55000\nE 0.1\n": "needs OM", lonePulsar + "BINARY DD\nA1 1\nPB 1\nT0 55000\nE 1.1\n": "range",
 		lonePulsar + "BINARY ELL1\nA1 1\nPB 1\nTASC 55000\nEPS1 1e-5\n": "EPS2", lonePulsar + "BINARY ELL1\nA1 1\nPB 1.00\nFB0 1e-4\nTASC 55000\n": "contradicts",
@@ -184,6 +191,33 @@ func TestADoubtfulTimeScaleIsRefusedOnlyWhereItSmears(t *testing.T) {
 		}
 		if (err != nil) != (c.named != "") || err != nil && !strings.Contains(err.Error(), c.named) {
 			t.Errorf("%+v gave %v", c, err)
+		}
+	}
+}
+
+func TestLinesThatTempo2ReadsRightlyAreTakenAsTheyAre(t *testing.T) {
+	const widow = "BINARY ELL1\nA1 0.05\nFB1 3e-19\nTASC 55000.1\nEPS1 0\nEPS2 0\n"
+	for given, plain := range map[string]string{
+		"COORD J2000\nbinary none\n": "",
+		"PX 1.5 1 0.2 0.34\n":        "PX 1.5 1 0.2\n",
+		"EPHVER 5 2.5e-3900\n":       "EPHVER 5\n",
+		widow + "PB 0.125\n":         widow + "FB0 9.25925925925925925925925925926e-05\n",
+	} {
+		if m := understood(t, lonePulsar+given); !SameModel(m.String(), lonePulsar+plain) || m.Edits() != "" {
+			t.Errorf("%q became %q, with the edits %q", given, m, m.Edits())
+		}
+	}
+}
+
+func TestAPredictorMustSpinAsItsEphemerisCan(t *testing.T) {
+	slowing := without("F0") + "F0 30\nF1 -3.7e-10\n"
+	for _, c := range []struct {
+		par   string
+		hertz float64
+		fits  bool
+	}{{lonePulsar, 250.03, true}, {lonePulsar, 430, false}, {lonePulsar, 240, false}, {slowing, 29.68, true}, {slowing, 28, false}} {
+		if err := understood(t, c.par).CheckSpin(Block{Mid: signal.FromMJD(65000, 0), F0: c.hertz}); (err == nil) != c.fits {
+			t.Errorf("%g Hz for %q gave %v", c.hertz, c.par, err)
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"math/big"
 	"regexp"
 	"slices"
 	"strings"
@@ -76,6 +77,7 @@ func (m *Model) settleOrbit() error {
 		m.edit(binary.line, m.derive("BINARY", "BTX", binary.line))
 	}
 	model := m.value("BINARY")
+	m.deriveFrequency(model)
 	for _, t := range m.inOrder() {
 		switch {
 		case t.models == "" || slices.Contains(strings.Fields(t.models), model):
@@ -102,6 +104,20 @@ func (m *Model) settleOrbit() error {
 	}
 	m.settleDecay()
 	return m.checkRefinements()
+}
+
+// deriveFrequency gives FB0 in place of PB, to an orbit that is a series in its frequency. tempo2's ELL1 would take either.
+func (m *Model) deriveFrequency(model string) {
+	period := m.terms["PB"]
+	if period == nil || m.has("FB0") || model != "BTX" && (model != "ELL1" || m.number("FB1") == 0) {
+		return
+	}
+	seconds := new(big.Rat).Mul(period.exact(), big.NewRat(86400, 1))
+	frequency := m.derive("FB0", digitsOf(seconds.Inv(seconds)), period.line)
+	if model == "BTX" {
+		m.edit(period.line, frequency)
+	}
+	m.setAside("PB")
 }
 
 // restatesPeriod reports whether FB0 and FB1 are only PB and PBDOT again, as a catalogue lists them, in a model that reads just those.
@@ -188,8 +204,6 @@ func (m *Model) lackingElement(model string) string {
 		return "A1"
 	case !m.has("PB", "FB0"):
 		return "PB"
-	case !m.has("FB0") && (model == "BTX" || m.number("FB1") != 0):
-		return "FB0"
 	case laplace && !m.has("TASC"):
 		return "TASC"
 	case laplace && !m.has("EPS1", "EPS2") && m.number("ECC") != 0, eccentric && m.has("EPS1") != m.has("EPS2"):

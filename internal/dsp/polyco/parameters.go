@@ -137,7 +137,7 @@ var parameters = []parameter{
 	{names: "A0 B0", low: -1e3, high: 1e3, models: "T2 MSS"},
 	{names: "X2DOT=A1DOT2 OM2DOT ORBPX", low: -1e9, high: 1e9, models: "MSS"},
 
-	{names: "TZRMJD", kind: date, low: firstMJD, high: lastMJD},
+	{names: "TZRMJD", kind: date, low: firstMJD, high: lastMJD, needs: "TZRSITE TZRFRQ"}, // programs differ on what those are by default
 	{names: "TZRFRQ=TZRFREQ", unit: "MHz", high: unbounded, words: "inf=+inf=infinity"},
 	{names: "TZRSITE", kind: label},
 	{names: "PHOFF", unit: "turns", low: -1e9, high: 1e9},
@@ -174,6 +174,12 @@ var (
 		[BJ]?NAME RAJD DECJD G[LB] PM[LB] PMTOT PMERR_PA VTRANS XX YY ZZ DIST\w* DMSINB S#G? SI414 SPINDX W# TAU_SC R_LUM\d* TYPE ASSOC SURVEY OSURVEY
 		DATE NGLT BINCOMP (MIN|MED|UPR)MASS MASSFN MASS_Q MINOMDOT AGE(_I)? BSURF(_I)? B_LC EDOTD2 EDOT_I P1_I`)
 )
+
+// passesForASeries matches the names that tempo2 takes for one of its series, whose numbers it then seeks in the words that follow.
+var passesForASeries = regexp.MustCompile(`QUAD|WAVE|IFUNC`).MatchString
+
+// isDefault matches a line of TEMPO's that only states what tempo2 assumes.
+var isDefault = regexp.MustCompile(`^(?i:COORD J2000|BINARY NONE)$`).MatchString
 
 // place is where a parameter stands in the table.
 type place struct {

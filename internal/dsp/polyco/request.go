@@ -60,11 +60,15 @@ func (m *Model) Attempts(site string, scan Scan, lowMHz, highMHz float64) ([]Att
 	}
 	worst := min(worstTurns, scan.Tolerance/2) / m.SpinHz()
 	aim := min(worst, max(aimTurns/m.SpinHz(), aimSeconds))
+	if err := m.checkSteps(scan, (lowMHz+highMHz)/2, worst); err != nil {
+		return nil, err
+	}
 	terms := m.termsInFrequency(lowMHz, highMHz, aim)
 	// tempo2's delay in the troposphere is some tens of ns, but has poles below the horizon, which no series can follow.
 	smooth := Model{terms: maps.Clone(m.terms)}
 	smooth.holdRanges("DMX", scan)
 	smooth.holdRanges("CHROMX", scan)
+	smooth.keepPhaseZero(m)
 	stepped := !maps.Equal(smooth.terms, m.terms)
 	smooth.derive("CORRECT_TROPOSPHERE", "N", line{})
 
@@ -85,43 +89,10 @@ func (m *Model) Attempts(site string, scan Scan, lowMHz, highMHz float64) ([]Att
 	return attempts, nil
 }
 
-// holdRanges moves the edges of a term's ranges of dates out of a scan and its margins. A timing array ends each range at an arrival,
-// which is the middle of a scan, and the medium takes no step there. The whole scan gets the value of the range that has most of it.
-func (m *Model) holdRanges(term string, scan Scan) {
-	const margin = 2 * marginSeconds / 86400.0
-	from, to := mjdOf(scan.From), mjdOf(scan.To)
-	var ranges [][2]string
-	held, most := (from+to)/2, 0.0
-	for _, t := range m.inOrder() {
-		if index, is := strings.CutPrefix(t.name, term+"_"); is {
-			edges := [2]string{term + "R1_" + index, term + "R2_" + index}
-			if first, last := max(from, m.number(edges[0])), min(to, m.number(edges[1])); last-first > most {
-				held, most = (first+last)/2, last-first
-			}
-			if !t.isZero() { // or else its edges make no step
-				ranges = append(ranges, edges)
-			}
-		}
-	}
-	for _, edges := range ranges {
-		for _, name := range edges {
-			switch edge := m.number(name); {
-			case edge > from-margin && edge < held:
-				m.derive(name, fmt.Sprintf("%.6f", from-margin), line{})
-			case edge >= held && edge < to+margin:
-				m.derive(name, fmt.Sprintf("%.6f", to+margin), line{})
-			}
-		}
-	}
-}
-
 // termsInFrequency estimates how many keep a predictor within some seconds. tempo2 takes out a delay of constant
 // dispersion, in turns. What is left for the series is that delay times the change in the apparent spin during a segment.
 func (m *Model) termsInFrequency(lowMHz, highMHz, within float64) int {
-	const (
-		dispersion = 1 / 2.41e-4 // seconds, at a DM of 1 and 1 MHz
-		earth      = 2.5e-10     // twice a telescope's acceleration, over c
-	)
+	const earth = 2.5e-10 // twice a telescope's acceleration, over c
 	sweep := dispersion * math.Abs(m.number("DM")) * (1/(lowMHz*lowMHz) - 1/(highMHz*highMHz))
 	seconds := float64(usual.seconds)/2 + sweep
 	left := sweep * (m.changeOfSpin(seconds) + earth*seconds)

@@ -3,6 +3,7 @@ package polyco
 import (
 	"math"
 	"math/big"
+	"strings"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 )
@@ -64,5 +65,28 @@ func (m *Model) settleSpinDown(frequency *term) error {
 		m.edit(slowing.line, derived)
 	}
 	m.setAside("P1")
+	return nil
+}
+
+// CheckSpin refuses a predictor whose pulsar spins at a rate that the model's can't have then.
+func (m *Model) CheckSpin(b Block) error {
+	const unlisted = 0.005 // the share that the Earth's motion and the slighter terms may add
+	seconds := 86400 * math.Abs(mjdOf(b.Mid)-m.number("PEPOCH"))
+	most := m.SpinHz() * (unlisted + m.changeOfSpin(seconds))
+	for _, t := range m.inOrder() {
+		switch size := math.Abs(t.number); strings.TrimRight(t.name, "0123456789") {
+		case "F":
+			if t.index > 1 {
+				most += size * math.Pow(seconds, float64(t.index)) / math.Gamma(float64(t.index+1))
+			}
+		case "GLF0_", "GLF0D_", "GLF0D2_", "GLF0D3_":
+			most += size
+		case "GLF1_":
+			most += size * 86400 * math.Abs(mjdOf(b.Mid)-m.number(withIndex("GLEP_#", t.index)))
+		}
+	}
+	if math.Abs(b.F0-m.SpinHz()) > most {
+		return errs.Invalid.Errorf("the predictor's pulsar spins at %.6g Hz, and the ephemeris's at %.6g Hz: make the predictor from this file, with # before each line that gives no phase", b.F0, m.SpinHz())
+	}
 	return nil
 }

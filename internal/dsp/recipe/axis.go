@@ -6,8 +6,8 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 )
 
-// A reference outside the band may cost a shared axis this share of a DM's times. If it costs
-// no more than the band's own sweep, as one near the band does, it may cost the larger share.
+// A reference outside the band may cost a shared axis no more of a DM's times than the band's own sweep, and no more than mostAxisLoss of them.
+// Before definition 6 it could always cost slightAxisLoss.
 const slightAxisLoss, mostAxisLoss = 0.01, 0.1
 
 // checkAxis refuses a reference outside the band if it moves the DMs so far apart that their one time axis would lack
@@ -42,13 +42,14 @@ func (r *Recipe) checkAxis() error {
 		if lost <= 0 {
 			continue
 		}
-		if share := float64(lost) / float64(to-from); share > mostAxisLoss || share > slightAxisLoss && lost > head+tail {
+		share := float64(lost) / float64(to-from)
+		if share > mostAxisLoss || lost > head+tail && (share > slightAxisLoss || r.Args.Definition >= filledDefinition) {
 			remedy := "give the DMs as a list, with no --axis-dm"
 			if r.Args.Timed() { // a list shares its axis too
 				remedy = "run a job for each DM, with no --axis-dm"
 			}
-			return errs.Invalid.Errorf("the DMs share one time axis, along which this --reference moves them apart, so at DM %g it would lack %.0f%% of the times that the signal has: %s, or use a reference inside the band",
-				r.Args.AxisDMs[i], 100*share, remedy)
+			return errs.Invalid.Errorf("the DMs share one time axis, along which this --reference moves them apart, so at DM %g it would lack %.2g%% of the times that the signal has: %s, or use a reference inside the band",
+				r.Args.AxisDMs[i], min(99, 100*share), remedy)
 		}
 	}
 	return nil

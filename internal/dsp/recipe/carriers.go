@@ -30,15 +30,23 @@ func Drowning(low, high float64) error {
 }
 
 // GuardsNarrowedBand reports whether the blocks beside a break are left out if a carrier outside a --band would ring into it there.
-func (r *Recipe) GuardsNarrowedBand() bool { return r.searchesWideSamples() && r.Narrows() }
+func (r *Recipe) GuardsNarrowedBand() bool {
+	return r.Narrows() && (r.searchesWideSamples() || r.guardsFromAnyCarrier() && r.Args.Op != FFT && r.Args.Op != IFFT)
+}
 
-// OutsideGuardBlocks returns how many go on each side, given the whole channel's level over the band's. Two hold all but 5e-9 of the ringing.
-func OutsideGuardBlocks(ratio float64) int64 {
-	switch {
+// guardsFromAnyCarrier is false for the definitions that guarded only searches, and only from the brightest.
+func (r *Recipe) guardsFromAnyCarrier() bool { return r.Args.Definition >= filledDefinition }
+
+// OutsideGuardBlocks returns how many go on each side, given the whole channel's level over the band's, and
+// the share of the cell that is outside gaps. Two hold all but 5e-9 of the ringing.
+func (r *Recipe) OutsideGuardBlocks(ratio, valid float64) int64 {
+	switch all := r.guardsFromAnyCarrier(); {
 	case ratio > 1e8:
 		return LoudestCarrier
-	case ratio > 1e4:
+	case ratio > 1e4, all && ratio > 100*valid:
 		return 2
+	case all && ratio > 2*valid:
+		return 1
 	}
 	return 0
 }

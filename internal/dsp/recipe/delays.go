@@ -14,6 +14,9 @@ type Delays struct {
 	Most  int64 `json:"most"`
 	// Echoes are those of its real streams. If the job detects, they are not among the delays, and add to each value's leak instead.
 	Echoes []Echo `json:"echoes,omitempty"`
+	// Floor is the greatest share of the energy, in any part of a real stream, that is spread evenly over all delays. Lost is then ShareInGaps.
+	Floor float64 `json:"floor,omitempty"`
+	Lost  float64 `json:"lost,omitempty"`
 }
 
 // None reports whether nothing is delayed.
@@ -89,6 +92,9 @@ func (r *Recipe) NeedsDelays() bool {
 func (r *Recipe) SetDelays(d Delays) error {
 	r.Args.Delays = &d
 	r.remembering() // afresh
+	if err := r.CheckFloor(0); err != nil {
+		return err
+	}
 	for i := range r.Results {
 		if detection := r.Results[i].Detection; detection != nil {
 			if err := r.checkEchoes(detection); err != nil {

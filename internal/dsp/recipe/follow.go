@@ -72,7 +72,14 @@ func (r *Recipe) checkEphemeris(par string) error {
 	if err != nil {
 		return err
 	}
-	return model.CheckAsWritten(r.scan())
+	if err := model.CheckAsWritten(r.scan()); err != nil || r.Args.Definition < filledDefinition {
+		return err
+	}
+	blocks, err := r.Args.phaseBlocks(r.Input)
+	if err != nil {
+		return err
+	}
+	return model.CheckSpin(blocks[0])
 }
 
 // scan returns the times that the job folds, at the band's centre. The phase may drift by a bin, or by less if they are few.

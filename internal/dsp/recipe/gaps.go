@@ -23,6 +23,11 @@ func (r *Recipe) SetGaps(gaps signal.GapReader) error {
 	if r.Search != nil {
 		return r.Search.Filterbank.SetGaps(gaps)
 	}
+	if r.Zap == nil && r.GuardsNarrowedBand() {
+		if err := r.survey(); err != nil {
+			return err
+		}
+	}
 	if r.Zap != nil {
 		r.Zap.Gapped = true
 	}

@@ -67,17 +67,17 @@ func (a Args) CheckPulsars() error {
 
 // settlePulsars is settle for any number of pulsars. If there are several, it returns each one's
 // own arguments, and as the job's those of the first with the DMs of all.
-func (a Args) settlePulsars() (job Args, own []Args, err error) {
+func (a Args) settlePulsars(input signal.Meta) (job Args, own []Args, err error) {
 	own = a.EachPulsar()
 	if len(own) == 1 {
-		job, err = own[0].settle()
+		job, err = own[0].settleForScan(input)
 		return job, nil, err
 	} else if err := a.CheckPulsars(); err != nil {
 		return a, nil, err
 	}
 	var dms []float64
 	for i := range own {
-		if own[i], err = own[i].settle(); err != nil {
+		if own[i], err = own[i].settleForScan(input); err != nil {
 			return a, nil, ofPulsar(i, err)
 		}
 		if own[i].Output != signal.Profile || len(own[i].DMs) != len(own[0].DMs) {
@@ -154,7 +154,7 @@ func (r *Recipe) asked(i int) (Args, int) {
 	if result := &r.Results[i]; r.pulsars != nil {
 		own := &r.pulsars[result.Pulsar]
 		a := r.Args.WithFoldings(own.Folding()) // the job's have every default that the pulsars share
-		a.DMs, a.Bins = own.DMs, own.Bins
+		a.DMs, a.statedDMs, a.Bins = own.DMs, own.statedDMs, own.Bins
 		return a, result.trial
 	}
 	return r.Args, i
@@ -199,6 +199,8 @@ func (r *Recipe) Name(i int, into, input, user string, veil Veil) string {
 	args, trial := r.asked(i)
 	if r.Realigned {
 		args.DMs = nil
+	} else if args.statedDMs != nil {
+		args.DMs = args.statedDMs
 	}
 	if kind := r.Results[i].Meta.Kind; kind.Detected() {
 		args.Output = kind // as when a filterbank's spectrum is transformed back

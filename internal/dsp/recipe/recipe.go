@@ -65,6 +65,8 @@ type Args struct {
 	HasFill bool `json:"has_fill,omitempty"`
 
 	searched bool // see Recipe.FeedsSearch
+	// statedDMs is the ephemeris's DM line, if the scan has another DM. It names the result, so that each night's has the same name.
+	statedDMs []float64
 }
 
 // Recipe fixes a job's answer. For each stream of Input, padded with zeros to

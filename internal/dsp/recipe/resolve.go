@@ -34,7 +34,7 @@ func Resolve(args Args, input signal.Meta, response *signal.Meta) (*Recipe, erro
 
 // resolveEdges goes as far as to say which times each result covers.
 func resolveEdges(args Args, input signal.Meta, response *signal.Meta) (*Recipe, error) {
-	args, pulsars, err := args.settlePulsars()
+	args, pulsars, err := args.settlePulsars(input)
 	if err != nil {
 		return nil, err
 	}

@@ -79,6 +79,21 @@ func (t *Timing) Epoch(subint int64, mhz float64) (epoch signal.Time, period flo
 	return epoch, period
 }
 
+// TurnsSince returns the part of a turn by which the phase gains in some seconds before an Epoch for a sky frequency.
+// That is not those seconds over the period then, if an orbit changes the period.
+func (t *Timing) TurnsSince(seconds float64, epoch signal.Time, mhz float64) float64 {
+	if t.blocks == nil {
+		return seconds / t.Args.Period
+	}
+	phase := func(at float64) float64 {
+		b := t.blockAt(at)
+		_, fraction := b.Phase(b.offset + at)
+		return fraction
+	}
+	end := epoch.Sub(t.profile.Start) - delayTo(t.profile, mhz)
+	return phase(end) - phase(end-seconds)
+}
+
 // Shared returns the timing whose epochs, for a sky frequency, fall at the same phase in every band that the same
 // predictions or period folded. They come some turns earlier than t's, so the profiles must be delayed by as many.
 func (t *Timing) Shared(mhz float64) (_ *Timing, turns float64) {

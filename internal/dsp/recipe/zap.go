@@ -173,11 +173,16 @@ func (r *Recipe) ListedBands(channel int) (bands []Range[float64], whole bool) {
 }
 
 // zap reads the lists, and lets the result have weights.
-func (r *Recipe) zap() (err error) {
-	a, in := r.Args, r.Input
-	if a.Interference == (Interference{}) && !r.FindsDropouts() {
+func (r *Recipe) zap() error {
+	if r.Args.Interference == (Interference{}) && !r.FindsDropouts() {
 		return nil
 	}
+	return r.survey()
+}
+
+// survey has the job look for what it must leave out.
+func (r *Recipe) survey() (err error) {
+	a, in := r.Args, r.Input
 	r.Zap = &Zap{Block: 256}
 	if !in.Coding.Complex || in.Coding.Bits == 2 {
 		r.Zap.Block = LevelBlock

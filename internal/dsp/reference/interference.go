@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"slices"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 )
 
@@ -175,8 +176,14 @@ func (j *job) guardFromOutside(ctx context.Context, e *examined, cell int64, gap
 	from, to := r.Cell(cell)
 	pols, release, err := j.readCell(ctx, 0, stretch{from, to}, gaps, nil)
 	defer release()
+	if err != nil {
+		return err
+	}
 	var blocks int64
 	for pol, p := range pols {
+		if p.level, err = j.levelBeforeNarrowing(ctx, signal.Box{Stream: pol, Streams: 1, From: from, To: to}); err != nil {
+			return err
+		}
 		var powers []float64
 		for at, block := from, r.Zap.Block; at+block <= to; at += block {
 			if len(touching(gaps[pol].plain, at, at+block)) == 0 {
@@ -188,7 +195,11 @@ func (j *job) guardFromOutside(ctx context.Context, e *examined, cell int64, gap
 			}
 		}
 		if slices.Sort(powers); len(powers) > 0 {
-			blocks = max(blocks, recipe.OutsideGuardBlocks(p.level/powers[len(powers)/2]))
+			valid := 1.0
+			for _, g := range sharedTimes([]stretch{{from, to}}, gaps[pol].plain) {
+				valid -= float64(g.to-g.from) / float64(to-from)
+			}
+			blocks = max(blocks, r.OutsideGuardBlocks(p.level/powers[len(powers)/2], valid))
 		}
 	}
 	var times []stretch
@@ -196,7 +207,23 @@ func (j *job) guardFromOutside(ctx context.Context, e *examined, cell int64, gap
 		times = append(times, stretch{t.From, t.To})
 	}
 	e.blanks = append(e.blanks, j.guards(stretch{from, to}, blocks, gaps, times)...)
-	return err
+	return nil
+}
+
+// levelBeforeNarrowing is channelLevel for the samples as they are when the band is taken from them.
+func (j *job) levelBeforeNarrowing(ctx context.Context, box signal.Box) (float64, error) {
+	v := j.recipe.View
+	box = v.Source(box)
+	samples, energy := j.storedSource(box.Stream), 0.0
+	if v.Narrowing.FollowsPower {
+		samples = followingPower(samples, v.Stored)
+	}
+	err := j.chunks(ctx, box.Len(), 1, func(ctx context.Context, from int64, values []complex128) error {
+		err := samples(ctx, box.From+from, values)
+		j.addEnergy(&energy, values)
+		return err
+	})
+	return energy / float64(box.Len()) * 2 / float64(v.Stored.Coding.Values()), err
 }
 
 // guards returns the blocks of a cell that are within so many of a gap, an end or some other times.

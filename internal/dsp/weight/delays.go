@@ -26,16 +26,25 @@ const (
 // A stream whose bins are all real counts as a real response, which has only echoes.
 func MeasureDelays(ctx context.Context, r *recipe.Recipe, read func(context.Context, signal.Box, []byte) error) (recipe.Delays, error) {
 	m := *r.Response
-	n := max(shortestWindow, min(1<<bits.Len64(uint64(4*m.Samples-1)), longestWindow))
-	room := memory.Get(fft.RowSize(n)*fft.VecBytes + (8+8+8+4+2)*n)
+	n := windowFor(m.Samples)
+	room := memory.Get(windowerBytes(n))
 	defer room.Release()
+	parts := newPartEchoes(r)
+	if parts != nil {
+		defer parts.room.Release()
+	}
 	w, ofReal := newWindower(m, n, room.Bytes), echoes{peaks: map[int64]float64{}}
 	least, most, centre := math.MaxInt, math.MinInt, -1
 	for stream := range m.Streams() {
 		isReal, err := w.measure(ctx, stream, read)
 		total := floats.Sum(w.energies)
 		if err == nil && isReal && r.HasEchoes() {
-			err = ofReal.add(ctx, w)
+			var s spread
+			s, err = w.spread(ctx)
+			ofReal.add(s)
+		}
+		if err == nil && isReal && parts != nil {
+			err = parts.add(ctx, m, stream, read)
 		}
 		if err != nil {
 			return recipe.Delays{}, err
@@ -63,11 +72,29 @@ func MeasureDelays(ctx context.Context, r *recipe.Recipe, read func(context.Cont
 	centre = (centre+n/2)%n - n/2
 	samples := func(step int) int64 { return int64(math.Round(float64(centre+step) * float64(m.Samples) / float64(n))) }
 	d := recipe.Delays{Least: samples(least), Most: samples(most), Echoes: ofReal.list()}
+	if parts != nil {
+		for _, e := range parts.beyond(d.Echoes) {
+			d.Echoes, ofReal.most = append(d.Echoes, e), max(ofReal.most, e.Most)
+		}
+		ofReal.floor = max(ofReal.floor, parts.floor)
+	}
 	if ofReal.most > 0 && r.DelaysGaps() { // a job that detects weighs them one by one
 		d.Least, d.Most = min(d.Least, -ofReal.most), max(d.Most, ofReal.most)
 	}
-	return d, nil
+	if !r.MeasuresParts() || ofReal.floor < recipe.HarmlessShift {
+		return d, nil
+	}
+	lost, err := r.ShareInGaps(ctx)
+	d.Floor, d.Lost = ofReal.floor, lost
+	return d, err
 }
+
+// windowFor returns the length of the windows for a response of so many bins.
+func windowFor(bins int64) int {
+	return max(shortestWindow, min(1<<bits.Len64(uint64(4*bins-1)), longestWindow))
+}
+
+func windowerBytes(n int) int { return fft.RowSize(n)*fft.VecBytes + (8+8+8+4+2)*n }
 
 // windower finds how the energy of an impulse is spread in time by each stream of a response.
 type windower struct {
@@ -129,22 +156,29 @@ func (w *windower) measure(ctx context.Context, stream int, read func(context.Co
 
 // load sets the window's bins, from one of the response's on. They repeat.
 func (w *windower) load(ctx context.Context, stream int, first int64, read func(context.Context, signal.Box, []byte) error) error {
-	coding, length := w.meta.Coding.Plain(), w.meta.Samples
+	length := w.meta.Samples
 	once := min(int64(len(w.bins)), length)
-	for done := int64(0); done < once; {
-		from := (first + done) % length
-		box := signal.Box{Stream: stream, Streams: 1, From: from, To: min(from+once-done, length)}
-		raw := w.raw[:coding.Bytes(box.Len())]
-		if err := read(ctx, box, raw); err != nil {
-			return err
-		}
-		DecodeComplex(w.bins[done:][:box.Len()], raw, coding)
-		done += box.Len()
+	if err := readRepeating(ctx, w.meta, stream, first, w.bins[:once], w.raw, read); err != nil {
+		return err
 	}
 	for i := once; i < int64(len(w.bins)); i++ {
 		w.bins[i] = w.bins[i-length]
 	}
 	return ctx.Err()
+}
+
+// readRepeating fills dst with a stream's bins from one on, and round from the last to the first. raw is room for them as they are read.
+func readRepeating(ctx context.Context, m signal.Meta, stream int, first int64, dst []complex64, raw []byte, read func(context.Context, signal.Box, []byte) error) error {
+	coding := m.Coding.Plain()
+	for from := first % m.Samples; len(dst) > 0; from = 0 {
+		box := signal.Box{Stream: stream, Streams: 1, From: from, To: min(from+int64(len(dst)), m.Samples)}
+		if err := read(ctx, box, raw[:coding.Bytes(box.Len())]); err != nil {
+			return err
+		}
+		DecodeComplex(dst[:box.Len()], raw, coding)
+		dst = dst[box.Len():]
+	}
+	return nil
 }
 
 // DecodeComplex fills dst with samples in a plain coding, which may be real.

@@ -29,28 +29,40 @@ type echoes struct {
 	peaks   map[int64]float64
 	octaves [64]float64
 	most    int64
+	floor   float64
 }
 
-// add takes in the stream that a windower has just measured.
-func (e *echoes) add(ctx context.Context, w *windower) error {
-	length := w.meta.Samples
-	shares, last := excess(w.energies)
-	if w.sketch != nil && last <= blurredSteps && slices.ContainsFunc(w.sketch, func(h complex64) bool { return h != 0 }) {
-		sketcher := *w
-		sketcher.meta, sketcher.sketch = signal.Meta{Coding: signal.Complex64, Samples: sketchBins}, nil
-		_, err := sketcher.measure(ctx, 0, func(_ context.Context, box signal.Box, dst []byte) error {
-			copy(dst, signal.As[byte](w.sketch[box.From:box.To]))
-			return nil
-		})
-		if err != nil {
-			return err
-		}
-		length = sketchBins
-		shares, last = excess(w.energies)
+// spread is how a real response spreads an impulse's energy after it.
+type spread struct {
+	shares []float64 // by step, less the floor
+	last   int       // the step after which only strayEnergy comes
+	// floor is the share that lies evenly under every delay. It comes from changes between neighbouring bins.
+	floor   float64
+	samples float64 // in a step
+}
+
+func (s spread) delay(step int) int64 { return int64(math.Round(float64(step) * s.samples)) }
+
+// spread returns that of the stream that has just been measured.
+func (w *windower) spread(ctx context.Context) (spread, error) {
+	s := excess(w.energies, w.meta.Samples)
+	if w.sketch == nil || s.last > blurredSteps || !slices.ContainsFunc(w.sketch, func(h complex64) bool { return h != 0 }) {
+		return s, nil
 	}
-	delay := func(step int) int64 {
-		return int64(math.Round(float64(step) * float64(length) / float64(len(w.energies))))
-	}
+	sketcher := *w
+	sketcher.meta, sketcher.sketch = signal.Meta{Coding: signal.Complex64, Samples: sketchBins}, nil
+	_, err := sketcher.measure(ctx, 0, func(_ context.Context, box signal.Box, dst []byte) error {
+		copy(dst, signal.As[byte](w.sketch[box.From:box.To]))
+		return nil
+	})
+	short := excess(w.energies, sketchBins)
+	short.floor = s.floor
+	return short, err
+}
+
+// add takes in one stream's.
+func (e *echoes) add(s spread) {
+	shares, delay := s.shares, s.delay
 	var octaves [len(e.octaves)]float64
 	for step := 0; step < len(shares); {
 		at, share := delay(step), 0.0
@@ -66,32 +78,32 @@ func (e *echoes) add(ctx context.Context, w *windower) error {
 	for i, share := range octaves {
 		e.octaves[i] = max(e.octaves[i], share)
 	}
-	e.most = max(e.most, delay(last))
-	return nil
+	e.most, e.floor = max(e.most, delay(s.last)), max(e.floor, s.floor)
 }
 
-// excess turns the first half of some energies into shares of them all, less the floor that lies evenly under every delay.
-// That comes from changes between neighbouring bins, and dims all times alike. last is the step after which only strayEnergy comes.
-func excess(energies []float64) (shares []float64, last int) {
+// excess turns the first half of the energies of a response of some length into its spread.
+func excess(energies []float64, length int64) spread {
 	const parts = 16
 	total, shares := floats.Sum(energies), energies[:len(energies)/2]
 	if !(total > 0) || math.IsInf(total, 0) {
-		return nil, 0
+		return spread{}
 	}
 	var means []float64
 	for part := range slices.Chunk(shares, len(shares)/parts) {
 		means = append(means, floats.Sum(part)/float64(len(part)))
 	}
 	slices.Sort(means)
-	floats.AddConst(-(means[parts/2-1]+means[parts/2])/2, shares)
+	floor := (means[parts/2-1] + means[parts/2]) / 2
+	floats.AddConst(-floor, shares)
 	floats.Scale(1/total, shares)
+	s := spread{shares: shares, floor: floor * float64(len(energies)) / total, samples: float64(length) / float64(len(energies))}
 	beyond := 0.0
-	for last = len(shares) - 1; last > 0; last-- {
-		if beyond += shares[last]; beyond > strayEnergy {
+	for s.last = len(shares) - 1; s.last > 0; s.last-- {
+		if beyond += shares[s.last]; beyond > strayEnergy {
 			break
 		}
 	}
-	return shares, last
+	return s
 }
 
 // list returns the echoes, the nearest first.

@@ -21,14 +21,17 @@ func (w *surveyor) guardFromOutside(c *cell) error {
 	var blocks int64
 	for pol, p := range c.pols {
 		var powers []float64
+		var valid float64
 		for _, s := range without([]span{c.span}, p.gaps) {
+			valid += float64(s.To-s.From) / float64(c.To-c.From)
 			for i := (s.From - c.From + r.Zap.Block - 1) / r.Zap.Block; c.From+(i+1)*r.Zap.Block <= s.To; i++ {
 				powers = append(powers, w.exactEnergy(w.block(c, pol, int(i)))/float64(r.Zap.Block))
 			}
 		}
 		if slices.Sort(powers); len(powers) > 0 {
 			ratio := p.level / powers[len(powers)/2]
-			if blocks = max(blocks, recipe.OutsideGuardBlocks(ratio)); ratio > recipe.OutsideCarrier && !c.dropped { // wild samples count in the level
+			blocks = max(blocks, r.OutsideGuardBlocks(ratio, valid))
+			if ratio > recipe.OutsideCarrier && r.RefusesDrowningCarriers() && !c.dropped { // wild samples count in the level
 				return errs.Invalid.Errorf("the channel that --band takes a part of has over %g times that part's power, so what leaks in would take the search past its tolerance: search whole channels, and leave the carrier out with --zap-band", recipe.OutsideCarrier)
 			}
 		}

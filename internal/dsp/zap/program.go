@@ -66,8 +66,8 @@
 //     A cell takes the greatest g, or 4 if no block is clean.
 //   - A gap has no guard if its length, up to 64, times the greatest sum of excesses is at most 64. If frames are dropped, both are 24.
 //     In a search, the sum is first divided by a quarter of the channels that an input channel makes, if that is over 1.
-//   - A search of samples of over 8 bits also blanks 2 blocks beside each break in a band within a channel, if the channel's mean power is
-//     over 10,000 times that of the cell's median block outside gaps, or 4 if it is over 1e8 times. These rules of definition 5 are in recipe/carriers.go.
+//   - In a band within a channel, a job that has gaps or leaves anything out also blanks a block beside each break, if the channel's mean power
+//     outside gaps is over twice that of the cell's median block there. It blanks 2 if that is over 100 times, and 4 if over 1e8. See recipe/carriers.go.
 //   - A guard is a blank. But if frames are dropped it is not set to zero, the cell's impulses have guards too, and each g after the first
 //     stands for 6 frames.
 //   - The filter takes the whole input, zero beyond its ends, through each cell's response. 2-bit levels are set first.

@@ -17,12 +17,16 @@ func (d *driver) check(whole flow.Program, proofs [][]flow.Proof, results []vers
 	if err := whole.Check(proofs); err != nil {
 		return err
 	}
-	filled, later := fill.Report(d.problem.Recipe, proofs)
+	filled, later := fill.Share(d.problem.Recipe, proofs)
+	var blanked float64
 	for i, leftOut := range zap.Report(d.problem.Recipe, later) {
-		results[i].Made.LeftOut = &leftOut
+		results[i].Made.LeftOut, blanked = &leftOut, leftOut.Impulses
 	}
-	for i := 0; i < len(results) && filled != ""; i++ {
-		warn(results, i, filled)
+	if err := d.problem.Recipe.CheckFloor(filled + blanked); err != nil {
+		return err
+	}
+	for i := 0; i < len(results) && filled > 0; i++ {
+		warn(results, i, fill.Warning(filled))
 	}
 	for i, warning := range detect.ClearedWarnings(d.problem.Recipe, proofs) {
 		warn(results, i, warning)

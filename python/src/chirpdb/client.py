@@ -18,7 +18,7 @@ from . import errors
 from .amend import Amendment, amend_request
 from .cluster import BRIEF, LASTING, Cluster, RetryLimits, with_query
 from .command import pipe_to_ingest, run_command
-from .copies import at_two_bits, inherit
+from .copies import as_recorded, at_two_bits, inherit
 from .dump import File, LoadOptions, dump, load
 from .find import Where, where_query
 from .ingest import (
@@ -415,8 +415,10 @@ class Client:
             described["folded_seconds"] = model.info["folded_seconds"]
         kind = options.get("kind") or described.get("kind", "voltage")
         inherit(source, data, origin, model, kind, options.get("start"))
-        if (coded := appended_to if append else traced) is not None and kind == "voltage":
-            source = at_two_bits(source, coded.info["coding"])
+        if appended_to is not None and kind == "voltage":
+            source = at_two_bits(source, appended_to.info["coding"])
+        elif traced is not None and kind == "voltage":
+            source = as_recorded(source, origin, traced)
         with reporter(f"ingest {name}", progress) as report:
             request = request_for(name, source, described, options) | privacy | {"append": append}
             return Signal(self._cluster, ingest(self._cluster, request, source, report))

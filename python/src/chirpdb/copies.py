@@ -140,6 +140,20 @@ class _TwoBits(Source):
         bits = np.stack([np.isin(values, self._levels[[bit, 3]]) for bit in (1, 2)], axis=2)
         return np.packbits(bits.reshape(len(values), -1), axis=1, bitorder="little").data.cast("B")
 
+    def is_copy_of(self, model: Signal) -> bool:
+        """Say whether the array, which fits, has a signal's own samples.
+
+        One of another shape can't be compared. It is taken for a part if it has every level, as noise does, and
+        zeros only if the signal has gaps.
+        """
+        step, seen = max(1, CHUNK_BYTES // self.step_bytes), set()
+        spans = [(start, min(start + step, self.samples)) for start in range(0, self.samples, step)]
+        if model.shape == (self.samples, self.nchan, self.npol):
+            return all(np.array_equal(self._convert(start, stop), model[start:stop]) for start, stop in spans)
+        for start, stop in spans:
+            seen |= {level for level in self._levels if (self._values(start, stop) == level).any()}
+        return len(seen) == len(self._levels) and (not self.gaps or bool(model._whole_info().get("has_gaps")))
+
 
 def at_two_bits(source: Source, coding: dict[str, Any]) -> Source:
     """Return a source in some coding, if that has 2 bits and holds it exactly. Jobs then keep its bursts' fluence."""
@@ -151,3 +165,15 @@ def at_two_bits(source: Source, coding: dict[str, Any]) -> Source:
         return source
     packed = _TwoBits(source, coding)
     return packed if packed.fits() else source
+
+
+def as_recorded(source: Source, origin: Origin, model: Signal) -> Source:
+    """Return a source at 2 bits only if it is a recording's own samples, since jobs give those other levels."""
+    packed = at_two_bits(source, model.info["coding"])
+    if not isinstance(packed, _TwoBits):
+        return source
+    if origin.signal is not None and origin.signal.info["coding"] == packed.coding:
+        unchanged = origin.fetch is None or origin.fetch.is_unchanged()
+    else:
+        unchanged = packed.is_copy_of(model)
+    return packed if unchanged else source

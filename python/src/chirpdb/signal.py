@@ -198,6 +198,13 @@ class Fetch(NamedTuple):
         axes = zip(view.shape[:2], view.strides, self.strides, strict=False)
         return all(size == 1 or stride == fetched for size, stride, fetched in axes)
 
+    def is_unchanged(self) -> bool:
+        """Report whether the samples are still the signal's, by fetching them again."""
+        owner, (times, channels, pols) = self.owner(), self.chosen
+        assert owner is not None
+        fetched = owner.reshape(len(channels), len(pols), len(times)).transpose(2, 0, 1)
+        return np.array_equal(fetched, self.signal._read(times, channels, pols))
+
     def places(self, view: NDArray[Any]) -> tuple[NDArray[Any], NDArray[Any]]:
         """Return the signal's sample and channel at each time and channel of a view. Each stream is one row."""
         owner, (times, channels, pols) = self.owner(), self.chosen
