@@ -1,5 +1,7 @@
 """A burst in a 2-bit recording keeps its fluence in every product, and the recorded bits stay as they are."""
 
+import itertools
+
 import numpy as np
 import pytest
 from conftest import BINARY
@@ -83,12 +85,14 @@ def test_copies_keep_the_recorded_bits_and_their_gaps(db, recording, name, tmp_p
 
 
 def test_only_a_recordings_own_samples_are_kept_at_two_bits(db, recording, name):
+    numbers = itertools.count()
+
     def bits(array):
-        return db.ingest(name, array, like=recording).info["coding"]["bits"]
+        return db.ingest(f"{name}.{next(numbers)}", array, like=recording).info["coding"]["bits"]
 
     assert [bits(x) for x in (recording[:], recording[500:9000][7:], np.array(recording[500:9000]))] == [2, 2, 2]
     for part in slice(None), slice(500, 9000):
-        clipped = np.clip(np.array(recording[part]).view("f4"), -1, 1).view("c8")
+        clipped = np.clip(np.ascontiguousarray(recording[part]).view("f4"), -1, 1).view("c8")
         impulse, blanked = np.zeros_like(clipped), recording[part]
         impulse[100], blanked[100:200] = 1 + 1j, 0
         assert [bits(x) for x in (clipped, impulse, blanked, np.array(blanked))] == [32] * 4

@@ -29,20 +29,26 @@ func runsIn(row []byte, coding signal.Coding, rule recipe.FillRule, atEnd int) [
 func runsOf[T int8 | float32](values []T, each int, rule recipe.FillRule, atEnd int) (runs []span) {
 	// No run that is long enough lies between two of the values that are tried.
 	for at, n := 0, len(values); at < n; {
-		v, from, to := values[at], at, at+1
-		if rule.Has(float32(v)) {
-			for from > 0 && values[from-1] == v {
+		next := max(at+1, min(at+rule.Least, n-1))
+		if !rule.Has(float32(values[at])) {
+			at = next
+			continue
+		}
+		for _, sign := range [...]float32{1, -1} {
+			from, to := at, at+1
+			for from > 0 && float32(values[from-1]) == sign*float32(values[from]) {
 				from--
 			}
-			for to < n && values[to] == v {
+			for to < n && float32(values[to]) == sign*float32(values[to-1]) {
 				to++
 			}
 			first, end := (from+each-1)/each, to/each
 			if length := (end - first) * each; length >= rule.Least || length >= atEnd && (from == 0 || to == n) {
-				runs = append(runs, span{From: int64(first), To: int64(end)})
+				runs, next = append(runs, span{From: int64(first), To: int64(end)}), to
+				break
 			}
 		}
-		at = max(to, min(to+rule.Least-1, n-1))
+		at = next
 	}
 	return runs
 }
@@ -147,7 +153,7 @@ func widened(box signal.Box, rule recipe.FillRule, bounds signal.Box) signal.Box
 // Zeros returns the fill and the gaps among some samples that Cleared has given. The box has no stride.
 func Zeros(m signal.Meta, box signal.Box, samples []byte) []signal.Gap {
 	rule := recipe.FillRuleOf(m)
-	if rule.Least == 0 {
+	if !rule.Quiet && !rule.Any {
 		return nil
 	}
 	quiet := recipe.FillRule{Least: rule.Least, Quiet: true, Near: rule.Near}

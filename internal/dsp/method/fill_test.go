@@ -119,6 +119,24 @@ func TestNoiseWithFillFoldsAsItDoesWithout(t *testing.T) {
 	}
 }
 
+// A join conjugates the samples of a member that has the other sideband.
+func TestFillIsFoundOnceItsSidebandIsReversed(t *testing.T) {
+	const samples = 1 << 19
+	for bits, value := range map[int]float32{2: -3.316505, 32: -128} {
+		input, fill := sampledNoise(bits, samples)
+		clean := foldWithFill(t, All[0], recipe.Args{}, input)
+		fill(0, 5000, 7000, value)
+		for i, values := 1, signal.As[float32](input.Data); i < len(values); i += 2 {
+			values[i] = -values[i]
+		}
+		for bin, power := range foldWithFill(t, All[0], recipe.Args{}, input) {
+			if ratio := power / clean[bin]; !(0.96 < ratio && ratio < 1.04) {
+				t.Errorf("at %d bits, bin %d has %.4g times the power of the noise", bits, bin, ratio)
+			}
+		}
+	}
+}
+
 func TestAPolarisationThatIsOffLeavesTheOther(t *testing.T) {
 	const samples = 1 << 18
 	for bits, value := range map[int]float32{2: -3.316505, 8: 0} {

@@ -37,15 +37,15 @@ func (r *Recipe) GuardsNarrowedBand() bool {
 // guardsFromAnyCarrier is false for the definitions that guarded only searches, and only from the brightest.
 func (r *Recipe) guardsFromAnyCarrier() bool { return r.Args.Definition >= filledDefinition }
 
-// OutsideGuardBlocks returns how many go on each side, given the whole channel's level over the band's, and
-// the share of the cell that is outside gaps. Two hold all but 5e-9 of the ringing.
-func (r *Recipe) OutsideGuardBlocks(ratio, valid float64) int64 {
+// OutsideGuardBlocks returns how many go on each side. Two hold all but 5e-9 of the ringing. It is given the whole channel's level over
+// that of the band's median block and, outside gaps, over the band's mean. A pulse raises the first but not the second.
+func (r *Recipe) OutsideGuardBlocks(overMedian, overMean float64) int64 {
 	switch all := r.guardsFromAnyCarrier(); {
-	case ratio > 1e8:
+	case overMedian > 1e8:
 		return LoudestCarrier
-	case ratio > 1e4, all && ratio > 100*valid:
+	case overMedian > 1e4, all && overMean > 100:
 		return 2
-	case all && ratio > 2*valid:
+	case all && overMean > 2:
 		return 1
 	}
 	return 0

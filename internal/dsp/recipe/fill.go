@@ -3,16 +3,18 @@ package recipe
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 )
 
 // Fill is what a recorder writes in place of the samples that it has lost. It is a run of whole samples, outside
-// the stored gaps, whose values are all the same and are one of its FillRule's. It reads as zero, and counts as a gap.
-//
-// But a gap in one polarisation takes both, and the other may be all that a receiver has left. So a polarisation is off if fill takes
-// over half of the first FillSurvey samples that the job reads of it, and not of the other. Its fill is then a gap only where both have it.
+// the stored gaps, whose values are all the same and are one of its FillRule's. They may also alternate in sign,
+// as a join makes them do if it reverses a member's sideband. Fill reads as zero, and counts as a gap.
+
+// FillSurvey is how many of the samples that a job reads first show whether a polarisation is off: fill takes over half of them in it, and not in
+// the other. Its fill is then a gap only where both have it, since a gap in one takes both, and the other is all that the receiver has left.
 const FillSurvey = 1 << 17
 
 // FillRule says which runs of one value are fill. Its zero value finds none.
@@ -28,12 +30,14 @@ type FillRule struct {
 	Any bool
 }
 
-// FillRuleOf returns the rule for a stored signal. Floats have none, since their zeros are as often a user's own.
+// FillRuleOf returns the rule for a stored signal. The zeros of floats are as often a user's own, and so are no fill.
 func FillRuleOf(m signal.Meta) FillRule {
 	c := m.Coding
 	switch {
-	case m.Kind != signal.Voltage || m.FromDetected() || c.Bits == 32:
+	case m.Kind != signal.Voltage || m.FromDetected():
 		return FillRule{}
+	case c.Bits == 32: // a join of mixed sidebands reads 8 bits as floats
+		return FillRule{Least: 128, Lowest: math.MinInt8}
 	case c.Bits <= 2:
 		return FillRule{Least: 128 / c.Bits, Any: true}
 	case c.Levels == nil:
@@ -54,7 +58,7 @@ func (f FillRule) Has(v float32) bool {
 	if v == 0 {
 		return f.Quiet
 	}
-	return f.Any || v == f.Lowest || f.Quiet && v == f.Near
+	return f.Any || v == f.Lowest || v == -f.Lowest || f.Quiet && (v == f.Near || v == -f.Near)
 }
 
 // FillRule returns the job's. A search has its own rule for zeros: see FindsDropouts. And since
@@ -64,15 +68,16 @@ func (r *Recipe) FillRule() FillRule {
 		return r.Search.Filterbank.FillRule()
 	}
 	stored, _ := r.Stored(r.Input.Range(0, 1))
+	rule := FillRuleOf(stored)
 	switch {
 	case r.Args.Definition < filledDefinition:
 		return FillRule{}
 	case r.FeedsSearch():
-		return FillRuleOf(stored).Loud()
+		return rule.Loud()
 	case r.Args.SK && stored.Coding.Bits == 32:
-		return FillRule{Least: 128, Quiet: true}
+		rule.Quiet = true
 	}
-	return FillRuleOf(stored)
+	return rule
 }
 
 // FindsFill reports whether the job begins by finding its input's fill. Most inputs have none,

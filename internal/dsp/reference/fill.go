@@ -55,12 +55,18 @@ func fillOf(ctx context.Context, r *recipe.Recipe, input Reader, stream int) (ru
 		return nil, err
 	}
 	known, rule := union(lostIn(gaps, stream).plain), r.FillRule()
-	var run stretch
-	var value complex128
-	keep := func() {
-		if (run.to-run.from)*stored.Coding.Values() >= int64(rule.Least) {
-			runs = append(runs, run)
+	each := stored.Coding.Values()
+	// These count values, in a run that keeps its sign and in one that alternates.
+	var steady, alternating stretch
+	var last float64
+	follow := func(run *stretch, at int64, goesOn bool) {
+		if !goesOn || at != run.to {
+			if whole := (stretch{(run.from + each - 1) / each, run.to / each}); (whole.to-whole.from)*each >= int64(rule.Least) {
+				runs = append(runs, whole)
+			}
+			run.from = at
 		}
+		run.to = at + 1
 	}
 	room := make([]complex128, chunk)
 	for from := all.From; from < all.To; from += chunk {
@@ -68,19 +74,18 @@ func fillOf(ctx context.Context, r *recipe.Recipe, input Reader, stream int) (ru
 		if err := decode(ctx, input, stored.Coding, streamBox(stream, from, samples), samples); err != nil {
 			return nil, err
 		}
-		for i, v := range samples {
-			at := from + int64(i)
-			if stored.Coding.Complex && real(v) != imag(v) || !rule.Has(float32(real(v))) || holds(known, at) {
-				continue
+		for i, sample := range samples {
+			for part, v := range []float64{real(sample), imag(sample)}[:each] {
+				if at := from + int64(i); rule.Has(float32(v)) && !holds(known, at) {
+					follow(&steady, at*each+int64(part), v == last)
+					follow(&alternating, at*each+int64(part), v == -last)
+					last = v
+				}
 			}
-			if at != run.to || v != value {
-				keep()
-				run.from, value = at, v
-			}
-			run.to = at + 1
 		}
 	}
-	keep()
+	follow(&steady, 0, false)
+	follow(&alternating, 0, false)
 	return union(runs), nil
 }
 

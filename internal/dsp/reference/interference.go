@@ -6,6 +6,8 @@ import (
 	"runtime"
 	"slices"
 
+	"gonum.org/v1/gonum/floats"
+
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 )
@@ -199,7 +201,7 @@ func (j *job) guardFromOutside(ctx context.Context, e *examined, cell int64, gap
 			for _, g := range sharedTimes([]stretch{{from, to}}, gaps[pol].plain) {
 				valid -= float64(g.to-g.from) / float64(to-from)
 			}
-			blocks = max(blocks, r.OutsideGuardBlocks(p.level/powers[len(powers)/2], valid))
+			blocks = max(blocks, r.OutsideGuardBlocks(p.level/powers[len(powers)/2], p.level*float64(len(powers))/(valid*floats.Sum(powers))))
 		}
 	}
 	var times []stretch

@@ -3,6 +3,8 @@ package zap
 import (
 	"slices"
 
+	"gonum.org/v1/gonum/stat"
+
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 )
@@ -30,7 +32,7 @@ func (w *surveyor) guardFromOutside(c *cell) error {
 		}
 		if slices.Sort(powers); len(powers) > 0 {
 			ratio := p.level / powers[len(powers)/2]
-			blocks = max(blocks, r.OutsideGuardBlocks(ratio, valid))
+			blocks = max(blocks, r.OutsideGuardBlocks(ratio, p.level/valid/stat.Mean(powers, nil)))
 			if ratio > recipe.OutsideCarrier && r.RefusesDrowningCarriers() && !c.dropped { // wild samples count in the level
 				return errs.Invalid.Errorf("the channel that --band takes a part of has over %g times that part's power, so what leaks in would take the search past its tolerance: search whole channels, and leave the carrier out with --zap-band", recipe.OutsideCarrier)
 			}

@@ -1,0 +1,9 @@
+# A carrier outside --band rang at each gap
+
+- **Found by** a model tester who wrote none of the code.
+- **How it showed.** Noise with a gap in every turn folded to a pulse of 3 to 17 times its level.
+- **Cause.** Only a search of wide samples had guards against that, and only from 10,000 times the band's power.
+- **Fix.** Every job that takes a part of a channel, and has gaps or leaves anything out, measures the channel's power against the band's in each cell that has a break. It blanks one block on each side from a ratio of 2, and two from 100.
+- **Wrong guesses.** Keeping the old limit would have missed the report's own carrier, at 5,000. The reference took the channel's level before any rotation or zapped time, which did not matter at 10,000 and did at 2. Against the band's median block, a bright pulse passed for a carrier, so the new limits go by its mean.
+- **Cost.** Such a job has a survey stage, which reads only the cells beside gaps.
+- **Test.** `TestNoiseFoldsFlatBesideACarrierOutsideTheBand`.
