@@ -3,6 +3,7 @@ package api
 import (
 	"bytes"
 	"encoding/json"
+	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/polyco"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
@@ -34,7 +35,7 @@ func SameArgs(a, b recipe.Args) bool {
 	asStored := func(args recipe.Args) []byte {
 		args = args.Canonical()
 		args.Par, args.Delays, args.HasFill = "", nil, false // a driver finds the last two
-		text, _ := json.Marshal(args)   // its numbers are finite
+		text, _ := json.Marshal(args)                        // its numbers are finite
 		return text
 	}
 	return bytes.Equal(asStored(a), asStored(b)) && polyco.SameEphemeris(a.Par, b.Par)
@@ -52,8 +53,8 @@ func (p *Provenance) Updates(old *Provenance) bool {
 func (p *Provenance) chosenArgs() recipe.Args {
 	args := p.Args()
 	if args.Par != "" {
-		if implied := (recipe.Args{Op: args.Op, Par: args.Par}).Canonical().DMs; len(args.DMs) == 1 && len(implied) == 1 && args.DMs[0] == implied[0] {
-			args.DMs = nil
+		if implied := (recipe.Args{Op: args.Op, Par: args.Par}).Canonical().DMs; args.PredictedDM || len(implied) == 1 && slices.Equal(args.DMs, implied) {
+			args.DMs, args.PredictedDM = nil, false
 		}
 		args.Par, args.Predictor, args.Polyco = "", "", ""
 	}

@@ -40,10 +40,10 @@ func (r *Recipe) guardsFromAnyCarrier() bool { return r.Args.Definition >= fille
 // OutsideGuardBlocks returns how many go on each side. Two hold all but 5e-9 of the ringing. It is given the whole channel's level over
 // that of the band's median block and, outside gaps, over the band's mean. A pulse raises the first but not the second.
 func (r *Recipe) OutsideGuardBlocks(overMedian, overMean float64) int64 {
-	switch all := r.guardsFromAnyCarrier(); {
-	case overMedian > 1e8:
+	switch all, wide := r.guardsFromAnyCarrier(), r.searchesWideSamples(); {
+	case wide && overMedian > 1e8, all && overMean > 1e8:
 		return LoudestCarrier
-	case overMedian > 1e4, all && overMean > 100:
+	case wide && overMedian > 1e4, all && overMean > 100:
 		return 2
 	case all && overMean > 2:
 		return 1

@@ -32,7 +32,7 @@ func (a Args) wrongUnlessFaithful(input signal.Meta, gapped bool) bool {
 func (a Args) wrongUnlessFilled(input signal.Meta, gapped bool) bool {
 	return a.Op == Search || input.Coding.Bits == 2 ||
 		a.SK && (a.mendsPolarisation() || a.Taps != "") ||
-		a.Band != "" && gapped ||
+		a.Band != "" && (gapped || a.leavesOutAny()) ||
 		a.WeighsEchoes(gapped) ||
 		len(a.AxisDMs) > 0 && a.refersOutside(input) ||
 		misreadLines.MatchString(a.Par) || zeroTime.MatchString(a.Par) && !zeroSite.MatchString(a.Par)
@@ -40,7 +40,7 @@ func (a Args) wrongUnlessFilled(input signal.Meta, gapped bool) bool {
 
 // These match lines of an ephemeris.
 var (
-	misreadLines = regexp.MustCompile(`(?im)^\s*(DMX|DM\d|DMOFF|EQUAD)`)
+	misreadLines = regexp.MustCompile(`(?im)^\s*(DMX|DM\d|DM_[SC]1YR|DMOFF|_DM|WAVDM|SX_|(DM)?EQUAD)`)
 	zeroTime     = regexp.MustCompile(`(?im)^\s*TZRMJD\s`)
 	zeroSite     = regexp.MustCompile(`(?im)^\s*TZRSITE\s`)
 )

@@ -154,7 +154,7 @@ func (r *Recipe) asked(i int) (Args, int) {
 	if result := &r.Results[i]; r.pulsars != nil {
 		own := &r.pulsars[result.Pulsar]
 		a := r.Args.WithFoldings(own.Folding()) // the job's have every default that the pulsars share
-		a.DMs, a.statedDMs, a.Bins = own.DMs, own.statedDMs, own.Bins
+		a.DMs, a.PredictedDM, a.Bins = own.DMs, own.PredictedDM, own.Bins
 		return a, result.trial
 	}
 	return r.Args, i
@@ -199,8 +199,8 @@ func (r *Recipe) Name(i int, into, input, user string, veil Veil) string {
 	args, trial := r.asked(i)
 	if r.Realigned {
 		args.DMs = nil
-	} else if args.statedDMs != nil {
-		args.DMs = args.statedDMs
+	} else if stated := (Args{Op: args.Op, Par: args.Par}); args.PredictedDM && args.Par != "" && len(args.DMs) == 1 {
+		args.DMs = stated.Canonical().DMs // so that each night's result has the same name
 	}
 	if kind := r.Results[i].Meta.Kind; kind.Detected() {
 		args.Output = kind // as when a filterbank's spectrum is transformed back

@@ -61,12 +61,12 @@ type Args struct {
 	Definition int       `json:"definition,omitempty" help:"make the result as this [number] of the definition did (default: the latest)"`
 	// Delays are those of the response, if it can move or echo any gaps. The job's driver measures them, whatever a request says.
 	Delays *Delays `json:"response_delays,omitempty"`
+	// PredictedDM says that the DM was left to the ephemeris, and is the predictor's for the scan and not the file's own line.
+	PredictedDM bool `json:"predicted_dm,omitempty"`
 	// HasFill says that a task has met a recorder's fill: see FindsFill. The job's driver sets it, unless the request has.
 	HasFill bool `json:"has_fill,omitempty"`
 
 	searched bool // see Recipe.FeedsSearch
-	// statedDMs is the ephemeris's DM line, if the scan has another DM. It names the result, so that each night's has the same name.
-	statedDMs []float64
 }
 
 // Recipe fixes a job's answer. For each stream of Input, padded with zeros to

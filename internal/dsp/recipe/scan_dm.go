@@ -36,7 +36,7 @@ func (a Args) settleForScan(input signal.Meta) (Args, error) {
 	change := math.Abs(seen - stated)
 	if change*turnsPerDM > harmlessSmear && (varying != "" || change > mostDoppler*math.Abs(stated)) {
 		rounded, _ := strconv.ParseFloat(strconv.FormatFloat(seen, 'e', 7, 64), 64) // so that all machines agree
-		a.DMs, a.statedDMs = []float64{rounded}, a.DMs
+		a.DMs, a.PredictedDM = []float64{rounded}, true
 	}
 	return a, nil
 }
