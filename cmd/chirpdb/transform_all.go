@@ -73,5 +73,59 @@ func (s *submission) findInputs(ctx context.Context, c *client.Client) ([]client
 	case !s.extracts && len(found) < all:
 		fmt.Fprintf(os.Stderr, "note: %s left out, for want of --extracts\n", countText(all-len(found), "extract is", "extracts are"))
 	}
-	return found, nil
+	return withoutMembers(ctx, c, found)
+}
+
+// withoutMembers leaves out the recordings whose samples a join among them has too, even if they have been amended since.
+func withoutMembers(ctx context.Context, c *client.Client, found []client.Signal) ([]client.Signal, error) {
+	type rows struct{ name, checksum string }
+	joined, latest := map[rows]bool{}, map[string]*client.Signal{}
+	for i, v := range found {
+		latest[v.Name] = &found[i]
+	}
+	var enter func(join string, members []client.Member) error
+	enter = func(join string, members []client.Member) error {
+		for _, m := range members {
+			if v := latest[m.Name]; v != nil && v.Checksum != m.Checksum && v.Samples > m.Samples {
+				fmt.Fprintf(os.Stderr, "note: %s is taken too, though %s has the samples of %s: if it was appended to, join it again\n", v.Ref(), join, m.Ref)
+			}
+			seen := joined[rows{m.Name, m.Checksum}]
+			joined[rows{m.Name, m.Checksum}] = true
+			if seen || m.Nested == 0 {
+				continue
+			}
+			inner, err := describeMember(ctx, c, m.Ref)
+			if err == nil && !hasRows(&inner) {
+				err = enter(join, inner.Members)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	for _, v := range found {
+		if !hasRows(&v) {
+			if err := enter(v.Name, v.Members); err != nil {
+				return nil, err
+			}
+		}
+	}
+	kept := slices.DeleteFunc(slices.Clone(found), func(v client.Signal) bool { return joined[rows{v.Name, v.Checksum}] })
+	if left := len(found) - len(kept); left > 0 {
+		fmt.Fprintf(os.Stderr, "note: %s left out, since a join that was found has the same samples\n", countText(left, "recording is", "recordings are"))
+	}
+	return kept, nil
+}
+
+// describeMember returns a version that is listed or in the trash, or else an empty description.
+func describeMember(ctx context.Context, c *client.Client, ref client.Ref) (client.Signal, error) {
+	for _, inTrash := range []bool{false, true} {
+		for v, err := range c.List(ctx, client.ListRequest{Name: ref.Name, Versions: true, Trash: inTrash}) {
+			if err != nil || v.Ref() == ref {
+				return v, err
+			}
+		}
+	}
+	return client.Signal{}, nil
 }

@@ -26,3 +26,21 @@ type Extraction struct {
 
 // IsFinding reports whether a version is a result or an extract. It is then bound by its sources' embargoes, and so is its description.
 func (s *Signal) IsFinding() bool { return s.Made != nil || s.Extracted != nil }
+
+// HasPrivateStart is PrivateStart, and also holds for a dedispersed recording, which can only be the copy of some result.
+func (s *Signal) HasPrivateStart() bool {
+	return s.PrivateStart || !s.IsFinding() && s.Dedispersed != nil
+}
+
+// HasPrivateDescription reports whether those who may not read a version see it only ForOutsiders.
+func (s *Signal) HasPrivateDescription() bool { return s.IsFinding() || s.HasPrivateStart() }
+
+// Amends gives an amendment what it keeps of the version that it describes anew. An extract stays at the same sample of its recording.
+func (s *Signal) Amends(was *Signal) {
+	s.Extracted, s.PrivateStart = was.Extracted, was.HasPrivateStart()
+	if was.Extracted == nil || s.Start == was.Start && s.Rate == was.Rate {
+		return
+	}
+	before := was.Start.Sub(was.Extracted.RecordingStart) * was.Rate / s.Rate
+	s.Extracted, s.PrivateStart = &Extraction{Input: was.Extracted.Input, RecordingStart: s.Start.AddSeconds(-before)}, true
+}

@@ -56,6 +56,9 @@ type Signal struct {
 	Labels []string `json:"labels,omitempty"`
 	// Extracted is nil unless the samples were copied from a stretch of another recording.
 	Extracted *Extraction `json:"extracted,omitempty"`
+	// PrivateStart says that even its recording's start would place something that was found there. Its description is then as private as its samples.
+	// So it is for a copy of a result or an extract, for an extract whose start has been amended, and for all that is made from those.
+	PrivateStart bool `json:"private_start,omitempty"`
 	// Seal is nil unless its rows are in stripes.
 	Seal *Seal `json:"seal,omitempty"`
 	// Withheld marks the description of a private result or extract that is ForOutsiders. It is never stored.

@@ -12,15 +12,22 @@ import (
 // A recording's header says what was observed, and is public. What jobs are asked to do with its samples, and what they
 // report, says what was found there: a cut-out's start and DM are those of a burst. So those are as private as the samples.
 
-// ForOutsiders returns what those who may not read a version see of it. A result or an extract then has its recording's start.
+// ForOutsiders returns what those who may not read a version see of it. A result or an extract then has its recording's start, unless that is private too.
 func (s Signal) ForOutsiders() Signal {
-	if !s.IsFinding() {
+	if !s.HasPrivateDescription() {
 		return s
+	}
+	start := s.RecordingStart()
+	if s.HasPrivateStart() {
+		start = nil
 	}
 	// The rest would show the job's options: the header has its RM, the rate its period, and the time folded its sweep.
 	s.Withheld, s.Meta = true, signal.Meta{
 		Kind: s.Kind, Coding: s.Coding, Samples: s.Samples, NChan: s.NChan, NPol: s.NPol, Bins: s.Bins,
-		FreqMHz: s.FreqMHz, BWMHz: s.BWMHz, Start: *cmp.Or(s.RecordingStart(), &signal.Time{}),
+		FreqMHz: s.FreqMHz, BWMHz: s.BWMHz, Start: *cmp.Or(start, &signal.Time{}),
+	}
+	if s.Extracted != nil {
+		s.Extracted = &Extraction{Input: s.Extracted.Input, RecordingStart: s.Start}
 	}
 	s.Members = slices.Clone(s.Members)
 	for i := range s.Members {
@@ -32,7 +39,7 @@ func (s Signal) ForOutsiders() Signal {
 	}
 	s.Made = &Provenance{
 		Job: made.Job, Request: made.Request.forOutsiders(), Release: made.Release, Method: made.Method, Tolerance: made.Tolerance,
-		Input: made.Input, InputChecksum: made.InputChecksum, RecordingStart: made.RecordingStart, Response: made.Response, ResponseChecksum: made.ResponseChecksum,
+		Input: made.Input, InputChecksum: made.InputChecksum, RecordingStart: start, Response: made.Response, ResponseChecksum: made.ResponseChecksum,
 	}
 	return s
 }

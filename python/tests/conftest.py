@@ -38,7 +38,7 @@ def spools(tmp_path_factory):
     state = tmp_path_factory.mktemp("state")
     with pytest.MonkeyPatch.context() as patch:
         patch.setenv("XDG_STATE_HOME", str(state))
-        patch.setenv("XDG_CACHE_HOME", str(state / "cache"))  # nor do dumps leave their records there
+        patch.setenv("XDG_CACHE_HOME", str(state))  # nor do dumps leave their records there
         yield state / "chirpdb" / "spool"
 
 

@@ -3,6 +3,7 @@
 import numpy as np
 import pandas
 import pytest
+from conftest import BINARY
 
 import chirpdb
 
@@ -121,3 +122,20 @@ def test_a_table_is_not_taken_for_samples(cluster, db, table, name, tmp_path):
         cluster.run("sql", "SELECT * FROM stats('bursts.pulses')")
     with pytest.raises(AssertionError, match="csv or .singlepulse"):
         cluster.run("export", table.ref, "-o", tmp_path / "x.fil")
+
+
+def test_a_loaded_table_names_no_input_that_is_now_another_recording(new_cluster, db, table, tmp_path, monkeypatch):
+    monkeypatch.setenv("CHIRPDB_COMMAND", str(BINARY))
+    inputs = "SELECT DISTINCT input FROM pulses('{}')"
+    db.dump(table, tmp_path / "table")
+    db.load(tmp_path / "table", "bursts.loaded_table")
+    assert db.sql(inputs.format("bursts.loaded_table")) == [{"input": "bursts@1"}]
+    db.drop("bursts.loaded_table")
+    for other in new_cluster():
+        with chirpdb.connect(other.directory) as there:
+            there.load(tmp_path / "table")
+            there.ingest("bursts", np.ones(1 << 21, np.complex64), freq_mhz=800, bw_mhz=4)
+            inputs = there.sql(inputs.format(table.name))
+            with pytest.raises(chirpdb.Error, match="now mean other data"):
+                there.sql(f"EXTRACT (SELECT input FROM pulses('{table.name}')) WITH (duration = 0.01)")
+    assert inputs == [{"input": None}]

@@ -36,6 +36,9 @@ var Known = []string{
 	"charges",
 	"alternate-gaps",
 	"extracts",
+	"hidden-responses",
+	"last-uses",
+	"given-expiries",
 	"pages",
 }
 

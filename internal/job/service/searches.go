@@ -58,3 +58,13 @@ func (s *Service) RemakeRequest(ctx context.Context, result *api.Signal, describ
 		return sig, err
 	})
 }
+
+// CheckDescription is that of a result with no response, in a turn at planning.
+func (s *Service) CheckDescription(ctx context.Context, result, input *api.Signal) error {
+	planned, err := s.awaitPlanning(ctx, result.Made.Request.Args, input.Meta)
+	if err != nil {
+		return err
+	}
+	defer planned()
+	return result.CheckDescription(input, nil)
+}

@@ -123,6 +123,7 @@ func samplesFunction() *view {
 		float("freq_hz", func(s sample) float64 { return s.snap.BinHz(s.index) }).unless(func(s sample) bool { return !isBin(s) }),
 		float("weight", func(s sample) float64 { return float64(s.weight) }),
 	).and(clockColumns("", func(s sample) (*timed, float64) { return s.snap.at(s.index) })...), func(r *reader, e extent, _ []any, each func(sample) bool) error {
+		e.NoteUse()
 		per := e.Coding.Values()
 		most := min(e.to-e.from, max(8, mostSamples/int64(e.Streams()))) * int64(e.Streams())
 		release, err := e.hold(e.Coding.Bytes(most) + 4*most*(per+1))
@@ -180,6 +181,7 @@ func statsFunction() *view {
 	}.unless(func(s stats) bool { return s.Samples == 0 })...).and(
 		float("weight", func(s stats) float64 { return s.Weight }),
 	).and(clockColumns("peak_", func(s stats) (*timed, float64) { return s.snap.at(s.PeakSample) }).unless(func(s stats) bool { return s.Samples == 0 })...), func(r *reader, e extent, _ []any, each func(stats) bool) error {
+		e.NoteUse()
 		release, err := e.hold(int64(e.Streams()) * int64(unsafe.Sizeof(scan.Stats{})))
 		defer release()
 		if err != nil {
@@ -212,6 +214,7 @@ func powerFunction() *view {
 		float("power", func(c cell) float64 { return c.Power[c.channel] }).unless(func(c cell) bool { return c.Weight[c.channel] == 0 }),
 		float("weight", func(c cell) float64 { return c.Weight[c.channel] }),
 	}.and(clockColumns("", func(c cell) (*timed, float64) { return c.snap.at(c.From) })...), func(r *reader, e extent, args []any, each func(cell) bool) error {
+		e.NoteUse()
 		seconds := args[0].(float64)
 		width := math.Round(seconds * e.Rate)
 		if e.Kind == signal.Spectrum {

@@ -67,6 +67,9 @@ func (s *Session) rowsOf(ctx context.Context, of subject, params []any) (all []n
 		switch {
 		case err != nil:
 			return nil, err
+		case row[0] == nil && of.reads("pulses"):
+			return nil, pg.NullNotAllowed.Errorf("the query gave NULL for a name, as a loaded table of pulses does if its input's name and number " +
+				"now mean other data: select that recording's present name")
 		case row[0] == nil:
 			return nil, pg.NullNotAllowed.Errorf("the query gave NULL for a name")
 		case len(all) == api.MaxTogether:

@@ -22,6 +22,7 @@ func profileFunction() *view {
 		if err != nil {
 			return err
 		}
+		snap.NoteUse()
 		release, err := request.Hold(plot.StrengthBytes(snap.Meta))
 		defer release()
 		if err != nil {

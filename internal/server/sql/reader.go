@@ -135,7 +135,6 @@ func (r *reader) snapshot(text string) (*read.Snapshot, error) {
 		} else if err != nil {
 			return nil, err
 		}
-		snap.NoteUse()
 	}
 	r.open[asked], r.open[sig.Ref()] = snap, snap
 	return snap, nil

@@ -94,7 +94,7 @@ func (e *Edit) Create(terms api.Embargo) {
 func (e *Edit) Put(r Record) {
 	was := e.records.present(r.Signal)
 	r.Change, r.Doubt, r.ChosenAt, r.LoadOf = was.Change, was.Doubt, 0, cmp.Or(was.LoadOf, r.LoadOf)
-	if (r.Untraced || r.Suspect) && r.chosen().Equal(was.chosen()) && (r.Untraced || r.Access == was.Access) {
+	if (r.Untraced || r.Suspect) && r.Chosen().Equal(was.Chosen()) && (r.Untraced || r.Access == was.Access) {
 		r.ChosenAt = e.records.chosenAt(r.Signal)
 	}
 	e.records[r.Signal], e.changed[r.Signal] = r, true

@@ -41,14 +41,14 @@ func (e *Edit) Set(ctx context.Context, was Record, terms api.Embargo, share boo
 
 // give takes a signal out of its family. If it is withheld, it founds a new one with the record that withholds it.
 func (e *Edit) give(ctx context.Context, was Record, terms api.Embargo, share bool) error {
-	given := Record{Embargo: terms, Gift: Gift{Time: terms.Changed, From: was.Owner, Chosen: was.chosen()}}
+	given := Record{Embargo: terms, Gift: Gift{Time: terms.Changed, From: was.Owner, Chosen: was.Chosen()}}
 	if share {
 		given.Gift.Chosen = terms.Changed
 	}
 	held, err := e.Get(ctx, was.Withheld)
 	if held.Known() && held.Family == was.Family {
 		given.Family, given.Withheld = FamilyOf(NewID(signal.Ref{Name: NameOf(was.Signal)}), terms.Owner), held.Signal
-		held.Gift = Gift{Time: terms.Changed, From: held.Owner, Chosen: held.chosen()}
+		held.Gift = Gift{Time: terms.Changed, From: held.Owner, Chosen: held.Chosen()}
 		held.Owner, held.Family, held.Changed = terms.Owner, given.Family, terms.Changed
 		if share {
 			held.Access, held.Gift.Chosen = terms.Access, terms.Changed

@@ -14,7 +14,7 @@ import (
 
 // heeding returns a record's access, tightened by an embargo from outside unless that is out of date.
 func (r Record) heeding(outside api.Embargo, now time.Time) api.Access {
-	if r.chosen().After(outside.Changed) {
+	if r.Chosen().After(outside.Changed) {
 		return r.Access
 	}
 	return strictest(r.Access, outside.Access, now)

@@ -47,8 +47,8 @@ type Gift struct {
 	Chosen time.Time `json:"chosen,omitzero"`
 }
 
-// chosen returns when the project or date was last set. Changed also counts a gift, which says nothing of those.
-func (r Record) chosen() time.Time {
+// Chosen returns when the project or date was last set. Changed also counts a gift, which says nothing of those.
+func (r Record) Chosen() time.Time {
 	if r.Changed.Equal(r.Gift.Time) {
 		return r.Gift.Chosen
 	}

@@ -88,8 +88,16 @@ func (e *Edit) Mark(id string, d Doubt) {
 		return
 	}
 	e.Put(e.present(id))
-	if r = e.records[id]; d.Untraced && r.chosen().IsZero() {
+	if r = e.records[id]; d.Untraced && r.Chosen().IsZero() {
 		r.ChosenAt = 0
 		e.records[id] = r
 	}
+}
+
+// Withhold makes an untraced ID for a signal that Get has read. It is private to a project, and in the signal's family, so that a set on the signal replaces its terms.
+func (e *Edit) Withhold(r Record, id, project string) {
+	r.Family, r.Withheld = cmp.Or(r.Family, FamilyOf(r.Signal, r.Owner)), id
+	e.Put(r)
+	terms := api.Embargo{Signal: id, Owner: r.Owner, Access: api.Access{Project: project}}
+	e.records[id], e.changed[id] = Record{Embargo: terms, Family: r.Family, Doubt: Doubt{Untraced: true}}, true
 }

@@ -106,7 +106,7 @@ func (v *Viewer) withhold(ctx context.Context, part reflect.Value) (err error) {
 
 // Info returns what the caller may see of a version.
 func (v *Viewer) Info(ctx context.Context, info api.SignalInfo) (api.SignalInfo, error) {
-	if !info.IsFinding() || info.Withheld || v.caller.Admin {
+	if !info.HasPrivateDescription() || info.Withheld || v.caller.Admin {
 		return info, nil
 	}
 	if v.closure == nil {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -103,7 +104,7 @@ func describeExtract(src *read.Snapshot, stretch signal.Box) (*version.Record, e
 	terms.Inherit(src.Signal, src.IDs)
 	v := &version.Record{Sources: terms.Sources, Signal: api.Signal{
 		Meta: src.Meta, Embargoes: terms.Embargoes, Distribution: api.Distribution{Key: api.ByBlock, Mirrors: api.Scattered},
-		Extracted: &api.Extraction{Input: src.Ref(), RecordingStart: *src.RecordingStart()},
+		Extracted: &api.Extraction{Input: src.Ref(), RecordingStart: *src.RecordingStart()}, PrivateStart: terms.PrivateStart,
 	}}
 	v.Samples, v.Start = stretch.Len(), src.Start.AddSamples(stretch.From, src.Rate)
 	fingerprint := sha256.Sum256(fmt.Appendln(nil, "extract", src.IDs[0], src.Ref(), stretch.From, stretch.To))
@@ -111,7 +112,7 @@ func describeExtract(src *read.Snapshot, stretch signal.Box) (*version.Record, e
 	return v, terms.CheckSources()
 }
 
-// checkRepeat refuses a version unless it is the caller's extract with a fingerprint, and can still be read.
+// checkRepeat refuses a version unless it is the caller's extract with a fingerprint, can still be read, and will last.
 // Whoever is told that it is there may delete the original.
 func (in *Ingester) checkRepeat(ctx context.Context, caller api.Caller, ref signal.Ref, fingerprint string) error {
 	v, err := in.versions.Load(ctx, ref)
@@ -123,6 +124,10 @@ func (in *Ingester) checkRepeat(ctx context.Context, caller api.Caller, ref sign
 
 	if !caller.Owns(v.Owner) || v.Extracted == nil || v.Ingest.Source != fingerprint {
 		return errs.Exists.Errorf("signal %s exists: choose another name, or drop it", ref.Name)
+	}
+	if !v.Expires.IsZero() {
+		return errs.Exists.Errorf("%s is this extract, but it expires at %s: keep it with `chirpdb set %s --keep forever`, or choose another name",
+			ref, v.Expires.UTC().Format(time.RFC3339), ref.Name)
 	}
 	stored, err := in.stretches(ctx, v, 0, v.Samples)
 	if err == nil && slices.ContainsFunc(stored, func(s api.Stretch) bool { return s.Resend }) {

@@ -178,7 +178,7 @@ func (in *Ingester) offerHealingOf(ctx context.Context, caller api.Caller, v *ve
 	if v.Ingest == nil || !caller.Owns(v.Owner) || !mayRestore(v.Meta, r.Meta) {
 		return api.Ingest{}, refusal
 	}
-	if v.Extracted != nil && in.versions.MayRead(ctx, caller, v.Signal) != nil { // an offer would confirm its start
+	if v.HasPrivateDescription() && in.versions.MayRead(ctx, caller, v.Signal) != nil { // an offer would confirm its start
 		return api.Ingest{}, refusal
 	}
 	if repeat && !r.Append { // this node may remember a page that is lost, and the source must then make a new version

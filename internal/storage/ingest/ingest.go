@@ -325,7 +325,7 @@ func (in *Ingester) begin(ctx context.Context, caller api.Caller, r api.IngestRe
 	}
 	var terms []catalog.Op
 	if first {
-		h.Owner = cmp.Or(r.Owner, h.Owner)
+		h.Owner, v.PrivateStart = cmp.Or(r.Owner, h.Owner), from.finding
 		if from.mayBePrivate() {
 			r.Project = api.OwnerOnly
 		}

@@ -52,6 +52,7 @@ func (in *Ingester) Join(ctx context.Context, caller api.Caller, r api.JoinReque
 			return nil, err
 		}
 		join.Embargoes, join.Extracted, join.Coding.Bits = terms.Embargoes, extractionOf(members), max(join.Coding.Bits, widened.Bits)
+		join.PrivateStart = terms.PrivateStart
 		if latest != nil && slices.Equal(latest.Members, join.Members) {
 			return &latest.Record, nil // with any amendment since
 		}
@@ -100,7 +101,8 @@ func (in *Ingester) Amend(ctx context.Context, caller api.Caller, r api.AmendReq
 		if difference(meta, latest.Meta) == "" && meta.Start == latest.Start && maps.Equal(meta.Header, latest.Header) {
 			return &latest.Record, nil
 		}
-		v := &version.Record{Signal: api.Signal{Meta: meta, Members: latest.Members, Extracted: latest.Extracted}, Sources: latest.Sources, Derived: derived}
+		v := &version.Record{Signal: api.Signal{Meta: meta, Members: latest.Members}, Sources: latest.Sources, Derived: derived}
+		v.Amends(&latest.Signal)
 		if !latest.IsJoin() {
 			v.Members, v.Sources = []api.Member{latest.AsMember()}, latest.IDs() // which still bind a copy under another name
 		}

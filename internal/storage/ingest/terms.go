@@ -18,12 +18,17 @@ type origins struct {
 	projects []string
 	// forgotten is set after a restore with loss, which may have lost the note of some others.
 	forgotten bool
+	// finding says that the description may be that of a result or an extract.
+	finding bool
 }
 
 func (o origins) mayBePrivate() bool { return len(o.projects) > 0 || o.forgotten }
 
-// originsOf returns none if the request names a project.
+// originsOf returns no projects if the request names one.
 func (in *Ingester) originsOf(ctx context.Context, caller api.Caller, r api.IngestRequest) (o origins, err error) {
+	if o.finding, err = in.mayCopyFinding(ctx, r); err != nil {
+		return o, err
+	}
 	if !r.UnknownOrigin && !r.PrivateOrigin || r.Project != "" {
 		return o, nil
 	}
@@ -47,6 +52,24 @@ func (in *Ingester) originsOf(ctx context.Context, caller api.Caller, r api.Inge
 		o.projects = append(o.projects, api.OwnerOnly)
 	}
 	return o, nil
+}
+
+// mayCopyFinding reports whether a request may describe what a job or an extract has found. An exported private file, another
+// cluster's private signal and one that has gone all may, since nothing here shows otherwise.
+func (in *Ingester) mayCopyFinding(ctx context.Context, r api.IngestRequest) (bool, error) {
+	for _, text := range r.Like {
+		ref, err := signal.ParseRef(text)
+		if err != nil {
+			return false, err
+		}
+		like, err := in.versions.Describe(ctx, ref)
+		if errors.Is(err, errs.NotFound) || err == nil && like.HasPrivateDescription() {
+			return true, nil
+		} else if err != nil {
+			return false, err
+		}
+	}
+	return r.Inherited || r.PrivateOrigin, nil
 }
 
 // checkAppend refuses to add samples of some origins to a signal, if anyone could then read them before their own embargo ends.

@@ -140,6 +140,7 @@ func (snap *Snapshot) adopt(opened []*Snapshot) {
 		snap.totals.Streams = max(snap.totals.Streams, stored.totals.Streams)
 		if snap.IsAmendment() {
 			snap.Ingest, snap.IDs, snap.Distribution = stored.Ingest, stored.IDs, stored.Distribution
+			snap.Amends(&stored.Signal) // which earlier releases did not record
 		}
 	}
 }

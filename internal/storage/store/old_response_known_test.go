@@ -37,24 +37,54 @@ func (c *cluster) unwithhold(name string) {
 	c.bootAll()
 }
 
+// migrateAgain runs one migration, as on a cluster that an earlier release has upgraded.
+func (c *cluster) migrateAgain(name string) {
+	c.commit(catalog.Delete(catalog.MigrationPrefix+name), catalog.Delete("table/access-hidden"))
+	c.must(c.stores[0].upgrader.Step(c.ctx))
+}
+
 func TestAResultThatAnEarlierUpgradeLeftPublicEscapesNoEmbargoThroughAResponse(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		c, _, _ := withOldResponse(t, true)
 		c.upgradeWithout("filtered", "response")
 		c.unwithhold("heir")
-		c.must(c.stores[0].upgrader.Step(c.ctx))
 		c.derive("later", "heir")
-		c.must(c.setProject(ann, "crab", "bob"))
-		var broken error
-		if c.mayRead(1, eve, "heir") {
-			broken = errors.New("eve reads heir, whose response may have come from the private crab")
+		c.derive("chosen", "heir")
+		c.derive("unrelated", "raw")
+		c.must(errors.Join(c.setProject(ann, "chosen", "bob"), c.setProject(ann, "chosen", api.NoProject)))
+		head, pieces := c.dumpHere("heir")
+		for range 2 { // as after a crash
+			c.migrateAgain("hidden-responses")
 		}
+		c.loadWith(ann, api.LoadOptions{Name: "loaded"}, head, pieces)
+		c.expectReaders(eve, map[string]bool{"heir": false, "later": false, "loaded": false, "chosen": true, "unrelated": true, "raw": true})
+		c.expectReaders(ann, map[string]bool{"heir": true, "later": true, "loaded": true})
 
-		// The remedy reaches what has been made from the result since.
-		c.must(c.setProject(ann, "heir", "bob"))
-		c.expectReaders(eve, map[string]bool{"heir": false, "later": false})
-		c.expectReaders(bob, map[string]bool{"heir": true, "later": true})
-		knownbug.Expect(t, "A result that 0.4.0.dev0 or dev1 upgraded may escape the embargo behind its response", broken)
+		// Once it is published, it follows the signals that may be behind the response.
+		c.must(c.setProject(ann, "heir", api.NoProject))
+		c.expectReaders(eve, map[string]bool{"heir": true, "later": false})
+		c.must(c.setProject(ann, "crab", "bob"))
+		c.expectReaders(eve, map[string]bool{"heir": false})
+		c.expectReaders(bob, map[string]bool{"heir": true})
+	})
+}
+
+func TestAResultEscapesNoEmbargoThroughAResponseThatHadItsInputsName(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		c, dumps, pieces := withOldResponse(t, true)
+		// In this history 0.2.0 made the response as step@1, and filtered raw by it into step@2.
+		v, err := c.stores[0].LoadRecord(c.ctx, signal.Ref{Name: "heir", Version: 1})
+		c.must(err)
+		v.Made.Input, v.Sources = signal.Ref{Name: "step", Version: 2}, []string{"raw", "step"}
+		c.commit(v.Put(), catalog.PutJSON("table/name/step", version.Head{Owner: ann.Name, Last: 2}))
+		head := dumps["heir"]
+		head.IDs, head.Signal.Made = v.IDs(), v.Made
+		c.upgradeWithout("filtered", "response")
+		c.loadWith(ann, api.LoadOptions{Name: "loaded"}, head, pieces)
+		c.expectReaders(eve, map[string]bool{"heir": false, "loaded": false})
+		c.unwithhold("heir")
+		c.migrateAgain("hidden-responses")
+		c.expectReaders(eve, map[string]bool{"heir": false, "raw": true})
 	})
 }
 

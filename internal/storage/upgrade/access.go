@@ -214,7 +214,7 @@ func giveLoadIDs(e catalog.Entry) ([]catalog.Op, error) {
 // Restricted returns how many versions got a notice, until that is a month old.
 func (u *Upgrader) Restricted(ctx context.Context) (versions int, _ error) {
 	const shownFor = 30 * 24 * time.Hour
-	plans, err := u.versions.Catalog.GetMany(ctx, accessPlannedKey, archivedPlannedKey)
+	plans, err := u.versions.Catalog.GetMany(ctx, accessPlannedKey, archivedPlannedKey, hiddenPlannedKey)
 	for _, e := range plans {
 		var plan accessPlan
 		if err = cmp.Or(err, e.Decode(&plan)); u.versions.Clock.Since(plan.Time) <= shownFor {

@@ -115,6 +115,14 @@ func (u *Upgrader) UpgradeDump(ctx context.Context, h *dump.Head) error {
 			return err
 		}
 	}
+	if r.Made != nil { // it may have been dumped before an upgrade withheld its signal
+		own, err := access.NewEdit(u.versions.Catalog).Get(ctx, r.ID)
+		if err != nil {
+			return err
+		} else if own.Withheld == IDOf(withheldLineage(own.Signal)) {
+			r.Sources = idsOf(append(r.Sources, own.Withheld))
+		}
+	}
 	h.Signal, h.IDs, h.Original = r.Signal, r.IDs(), r.Original
 	return nil
 }

@@ -24,6 +24,13 @@ func (v *oldVersion) unaccounted(kept []string, wasUsed func(name string) bool) 
 	})
 }
 
+// mayHideNamesake reports whether a result's main input is of format 1, has gone, and had earlier versions.
+// One of those may have been its response, and the lineage that they share is listed only once.
+func (v *oldVersion) mayHideNamesake(kept []string) bool {
+	input := v.Inputs[0]
+	return input.Version > 1 && slices.Contains(v.Sources, input.Name) && !slices.Contains(kept, input.Name) && !slices.Contains(kept, IDOf(input.Name))
+}
+
 // mayComeFrom reports whether a version, which may be nil, is of a recording that starts when a result's did.
 func (v *oldVersion) mayComeFrom(other *oldVersion) bool {
 	return other != nil && !other.IsResult && v.RecordingStart != nil && *other.RecordingStart == *v.RecordingStart
@@ -52,6 +59,14 @@ func (in *inference) doubtOfResponses(v *oldVersion) string {
 			untraced = append(untraced, name)
 		}
 	}
+	if input := v.Inputs[0]; v.mayHideNamesake(kept) {
+		for number := int64(1); number < input.Version; number++ {
+			if in.doubtOfInput(signal.Ref{Name: input.Name, Version: number}) != "" {
+				untraced = append(untraced, input.Name)
+				break
+			}
+		}
+	}
 	isRecording := func(lineage string) bool { return v.mayComeFrom(in.newest.Get(lineage)) }
 	if len(untraced) == 0 || !hidesResponse(len(untraced), in.version(v.Inputs[0]) != nil || slices.ContainsFunc(v.Sources, isRecording)) {
 		return ""
@@ -68,6 +83,9 @@ func (u *Upgrader) dumpHidesResponse(ctx context.Context, v *oldVersion, kept []
 		return r.Known()
 	}
 	untraced, hasRecording := 0, hasInput
+	if v.mayHideNamesake(kept) {
+		untraced++
+	}
 	for _, lineage := range v.unaccounted(kept, wasUsed) {
 		traced := false
 		for r, err := range u.versions.Records(ctx, access.NameOf(lineage)) {

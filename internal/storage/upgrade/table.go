@@ -55,6 +55,10 @@ var table = []Migration{
 	// An earlier build would show everyone a private extract's start, and would free an append to it from its source's embargo.
 	// It would also expire a version by a timer that has been called off.
 	{Name: "extracts"},
+	// An earlier build would also show everyone a private start, and would drop a result with the first of its labels.
+	{Name: "hidden-responses", Catalog: (*Upgrader).withholdHiddenResponses},
+	{Name: "last-uses", Catalog: (*Upgrader).countUpgradeAsUse},
+	{Name: "given-expiries", Catalog: (*Upgrader).clearGivenExpiries},
 	// This stays last. Its top pages repeat the records, which must be in today's form by then.
 	{Name: "pages", Catalog: (*Upgrader).convertWithinReach},
 }

@@ -35,7 +35,7 @@ func (r *Record) refresh(ctx context.Context, changes *access.View) error {
 
 // Continue makes a record a version of another's signal.
 func (r *Record) Continue(base *Record) {
-	r.ID, r.Original = base.ID, base.Original
+	r.ID, r.Original, r.PrivateStart = base.ID, base.Original, base.PrivateStart
 	r.Bind(base.Embargoes)
 }
 
@@ -52,6 +52,7 @@ func (r *Record) Begin(h Head, a api.Access) []catalog.Op {
 func (r *Result) Inherit(input api.Signal, ids []string) {
 	r.Sources = slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.Sources, ids))))
 	r.Embargoes = slices.Concat(r.Embargoes, input.Embargoes)
+	r.PrivateStart = r.PrivateStart || input.HasPrivateStart()
 }
 
 // CheckSources refuses a result that has inherited from too many signals.
@@ -121,7 +122,7 @@ func (w *Mover) PublishCopy(ctx context.Context, v *Record, h Head, conds []cata
 		return err
 	}
 	//guard:copy-head h.Same
-	p := publication{conds: append(slices.Clip(conds), h.Same), ops: func() []catalog.Op { return append(ops(), h.Put().IfRoom()) }}
+	p := publication{conds: append(slices.Clip(conds), h.Same), ops: func() []catalog.Op { return append(ops(), h.Put().IfRoom(), Used(v.Ref(), s.Clock.Now())) }}
 	if !w.code.IsCopies() {
 		p.seal = &api.Seal{Data: w.code.K, Parity: w.code.M}
 	}

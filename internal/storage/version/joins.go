@@ -60,6 +60,7 @@ func (s *Store) PinAsAmended(ctx context.Context, amendment *Version) (_ *Versio
 	}
 	rows := *v
 	rows.Meta, rows.Derived, rows.Created = amendment.Meta, amendment.Derived, amendment.Created
+	rows.Amends(&v.Signal)
 	return &rows, unpin, nil
 }
 

@@ -28,7 +28,7 @@ const (
 	dropPrefix     = "table/drop/"        // REF: dropped, and to be purged once unpinned
 	freedPrefix    = "table/freed/"       // BUCKET: the last owners, of those that end so, to have had a holding deleted
 	expiryPrefix   = "table/expiry/"      // TIME/REF: to be dropped then, if its record still says so
-	usedPrefix     = "table/used/"        // REF: when it was last read, or given to a job
+	UsedPrefix     = "table/used/"        // REF: when it was last read, or given to a job
 	trashPrefix    = "table/trash/"       // TIME/REF: a dropped recording, to be purged then
 	trashedPrefix  = "table/trashed/"     // REF: the same recordings in order of name, and any that a large drop meant to put there
 	stagingPrefix  = "table/staging/"     // DROP: a large drop's claim, until it is decided

@@ -249,7 +249,7 @@ func (s *Store) CommitLoad(ctx context.Context, l *Loading) error {
 		if err != nil {
 			return err
 		}
-		ops = append(ops, v.Put(), event.OfSignal(ctx, "load", v.Ref(), fmt.Sprintf("owner %s, %s; %s", v.Owner, v.Access, l.Origin)))
+		ops = append(ops, v.Put(), Used(v.Ref(), s.Clock.Now()), event.OfSignal(ctx, "load", v.Ref(), fmt.Sprintf("owner %s, %s; %s", v.Owner, v.Access, l.Origin)))
 		ops = append(ops, catalog.Delete(have.Same.Key), catalog.DeletePrefix(TailOf(l.Writer)), SweepNotice([]uint64{l.Writer}))
 		ops = slices.Concat(ops, saved, s.AskSeal(v), endLoad(l.Writer))
 		//guard:load-live catalog.Exists(LiveKey(l.Writer))

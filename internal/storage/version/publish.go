@@ -34,9 +34,10 @@ type Result struct {
 	Saved int
 	Made  api.Provenance
 	Keep  time.Duration // 0 means until dropped
-	// Sources and Embargoes are set by Inherit.
-	Sources   []string
-	Embargoes []api.Embargo
+	// Sources, Embargoes and PrivateStart are set by Inherit.
+	Sources      []string
+	Embargoes    []api.Embargo
+	PrivateStart bool
 	// ID, unless it is nil, is given that of the result's signal before each try of the commit.
 	ID *string
 	// CheckName, unless it is nil, may refuse a name that has versions. None is added or dropped between that and the commit.
@@ -302,7 +303,7 @@ func (s *Store) prepare(ctx context.Context, id HoldingID, r *Result, h Head, gr
 	}
 	v := &Record{Holding: id, ID: h.ID, Sources: r.Sources, Charge: Charge{User: h.Owner, Bytes: r.chargedBytes()}, Signal: api.Signal{
 		Name: r.Name, Version: h.Latest, Owner: h.Owner, Maker: h.Owner, RunBy: runBy(r.Caller, h), Meta: r.Meta, Created: s.Clock.Now(), Made: &r.Made,
-		Distribution: api.Distribution{Key: api.ByBlock, Mirrors: api.Scattered},
+		PrivateStart: r.PrivateStart, Distribution: api.Distribution{Key: api.ByBlock, Mirrors: api.Scattered},
 	}}
 	if v.LabelledBy, err = s.labelledBy(ctx, &v.Signal); err != nil {
 		return nil, nil, err

@@ -66,7 +66,7 @@ func (s *Store) purgeResults(ctx context.Context, drops []catalog.Entry) (rest [
 		//guard:purge-results-unpinned catalog.Empty(pinsOf(ref))
 		//guard:purge-results-unhurt {Key: RefKey(DegradedPrefix, ref)}
 		conds := slices.Concat(unchanged, []catalog.Cond{v.Same, catalog.Empty(pinsOf(ref)), {Key: RefKey(DegradedPrefix, ref)}})
-		p.add(conds, append(slices.Concat(ops, deleteBelongings(v.Holding)), catalog.Delete(v.Same.Key), catalog.Delete(RefKey(dropPrefix, ref)), catalog.Delete(RefKey(usedPrefix, ref)))...)
+		p.add(conds, append(slices.Concat(ops, deleteBelongings(v.Holding)), catalog.Delete(v.Same.Key), catalog.Delete(RefKey(dropPrefix, ref)), catalog.Delete(RefKey(UsedPrefix, ref)))...)
 		owners, purged[RefKey(dropPrefix, ref)] = append(owners, v.Holding.Owner), true
 	}
 	owners = slices.Compact(slices.Sorted(slices.Values(owners)))

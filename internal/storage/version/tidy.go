@@ -49,7 +49,7 @@ func (s *Store) purge(ctx context.Context, e catalog.Entry) error {
 	//guard:purge-record v.Same
 	//guard:purge-unpinned catalog.Empty(pinsOf(ref))
 	conds := []catalog.Cond{v.Same, catalog.Empty(pinsOf(ref))}
-	ops := []catalog.Op{catalog.Delete(e.Key), catalog.Delete(v.Same.Key), catalog.Delete(RefKey(DegradedPrefix, ref)), catalog.Delete(RefKey(usedPrefix, ref))}
+	ops := []catalog.Op{catalog.Delete(e.Key), catalog.Delete(v.Same.Key), catalog.Delete(RefKey(DegradedPrefix, ref)), catalog.Delete(RefKey(UsedPrefix, ref))}
 	passed, err := s.passOnMark(ctx, &v.Record)
 	if err != nil {
 		return err

@@ -78,6 +78,7 @@ func (s *Store) undropSome(ctx context.Context, caller api.Caller, ref signal.Re
 			h.ID, h.Owner, h.Latest, h.Open, recording = v.ID, v.Owner, v.Version, v.Open, true
 		}
 		ops = append(ops, catalog.Delete(trashKey(v)), catalog.Delete(RefKey(trashedPrefix, v.Ref())), event.OfSignal(ctx, "undrop", v.Ref(), ""))
+		ops = append(ops, Used(v.Ref(), s.Clock.Now()))
 		v.Dropped, v.InTrash, v.Expires = false, false, time.Time{}
 		ops = append(ops, s.AskSeal(v)...)
 		//guard:undrop-record e.Same()

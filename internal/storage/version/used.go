@@ -15,6 +15,7 @@ import (
 )
 
 // A version's last use has a key of its own, so that a reader races with nothing. It is only shown, and decides no expiry.
+// Users delete by it, so a version that comes back from a dump, the trash or lost+found has just been used.
 
 // usePaces is how often a node saves the use of a version that is being read: once a minute at the usual pace.
 const usePaces = 30
@@ -28,7 +29,7 @@ type uses struct {
 
 // Used returns the change that records a use of a version. Commit it only while that has a record.
 func Used(ref signal.Ref, at time.Time) catalog.Op {
-	return catalog.PutJSON(RefKey(usedPrefix, ref), at.UTC().Truncate(time.Millisecond))
+	return catalog.PutJSON(RefKey(UsedPrefix, ref), at.UTC().Truncate(time.Millisecond))
 }
 
 // NoteUse has the next SaveUses record that a user has read some versions.
@@ -83,7 +84,7 @@ func (s *Store) saveUses(ctx context.Context, refs []signal.Ref, times map[signa
 
 // LastUsed returns when a version was last read or given to a job, or the zero time if no use has been recorded.
 func (s *Store) LastUsed(ctx context.Context, ref signal.Ref) (at time.Time, _ error) {
-	e, err := s.Catalog.Get(ctx, RefKey(usedPrefix, ref))
+	e, err := s.Catalog.Get(ctx, RefKey(UsedPrefix, ref))
 	if err == nil {
 		err = e.Decode(&at)
 	}
@@ -98,10 +99,10 @@ func (s *Store) LastUses(ctx context.Context) func(signal.Ref) (time.Time, error
 		limit int
 	)
 	return func(ref signal.Ref) (at time.Time, err error) {
-		key := RefKey(usedPrefix, ref)
+		key := RefKey(UsedPrefix, ref)
 		if key <= after || len(page) == limit && (limit == 0 || key > page[limit-1].Key) {
-			after, limit = RefKey(usedPrefix, signal.Ref{Name: ref.Name, Version: ref.Version - 1}), min(max(16, 8*limit), 1000)
-			if page, _, err = s.Catalog.List(ctx, usedPrefix, catalog.ListOptions{After: after, Limit: limit}); err != nil {
+			after, limit = RefKey(UsedPrefix, signal.Ref{Name: ref.Name, Version: ref.Version - 1}), min(max(16, 8*limit), 1000)
+			if page, _, err = s.Catalog.List(ctx, UsedPrefix, catalog.ListOptions{After: after, Limit: limit}); err != nil {
 				page, limit = nil, 0
 				return at, err
 			}

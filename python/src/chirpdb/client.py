@@ -38,7 +38,7 @@ from .progress import Progress, reporter
 from .signal import Signal
 from .source import for_source
 from .tempo2 import with_predictor, with_predictors
-from .units import Instant, Quantity, given, utc_text
+from .units import Instant, Quantity, given, position_text, utc_text
 
 # The cheapest call whose reply has the catalog's revision.
 _REVISION = "/v1/signals?name=_&limit=1"
@@ -241,11 +241,11 @@ class Client:
 
         The options are those of a job. With `dm`, the stretch's sweep is kept too. No sample passes through here.
         """
-        request = given({"duration": duration, "dm": dm, "reference": reference, "into": into})
+        request = given({"from_": from_, "duration": duration, "dm": dm, "reference": reference, "into": into})
         if request.get("duration") == 0:  # which a node would take for the default
             raise errors.Invalid("duration is 0: give a positive number of seconds, or leave it out")
         request["input"], request["reference"] = reference_to(signal), str(request.get("reference", ""))
-        request["from"] = None if from_ is None else utc_text(from_)
+        request["from"] = None if from_ is None else utc_text(request.pop("from_"))
         made = self._setting("POST", "/v1/extract", request, request=_request_id())
         return self[f"{made['name']}@{made['version']}"]
 
@@ -460,6 +460,8 @@ class Client:
 
     def dump_all(self, files: str | os.PathLike[str], **options: Any) -> dict[str, Any]:
         """Dump each version that some conditions find, by running `chirpdb dump` with its options, such as if_stale."""
+        if options.get("near") is not None:
+            options["near"] = position_text(options["near"])
         return dict(run_command(self._cluster, "dump", [], options | {"output": files}))
 
     def load(

@@ -1,0 +1,66 @@
+package store
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/memnet"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
+)
+
+func (c *cluster) lastUsed(name string) time.Time {
+	at, err := c.stores[0].LastUsed(c.ctx, c.record(name).Ref())
+	c.must(err)
+	return at
+}
+
+func TestAnUpgradeALoadAndAnUndropCountAsUses(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		c, long := newCluster(t, 3).withProjects().withBands(), time.Date(2020, 1, 1, 0, 0, 0, 0, time.UTC)
+		c.commit(version.Used(c.record("b").Ref(), long))
+		began := time.Now().Add(-time.Second)
+		c.migrateAgain("last-uses")
+		c.must(errors.Join(errIf(c.lastUsed("a").Before(began)), errIf(!c.lastUsed("b").Equal(long))))
+
+		head, pieces := c.dump("b")
+		c.loadWith(ann, api.LoadOptions{Name: "loaded"}, head, pieces)
+		c.must(errors.Join(c.dropping("b")(c.ctx), c.undropping("b", "copy")(c.ctx), c.undropping("b", "")(c.ctx)))
+		for _, name := range []string{"loaded", "copy", "b"} {
+			if at := c.lastUsed(name); at.Before(began) {
+				t.Errorf("%s was last used at %v", name, at)
+			}
+		}
+	})
+}
+
+func TestAnUpgradeKeepsAResultThatWasGivenAwayWithItsExpiry(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3).withProjects().withBands()
+		c.derive("given", "a")
+		c.derive("own", "a")
+		c.must(c.set(root, api.SetRequest{Signal: "given", Owner: "bob", Keep: new(moment.Seconds())})) // which leaves what an earlier release's gift did
+		c.must(c.keep(ann, "own", moment))
+		c.migrateAgain("given-expiries")
+		c.outlast()
+		c.expectLive("a@1", "b@1", "given@1")
+		c.expectNone(timers)
+	})
+}
+
+func TestAnExtractThatWillExpireOrHasLostRowsIsNoRepeat(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3).withProjects().withBands()
+		extract := c.extracting(ann, "a", "burst", 0, 10)
+		c.must(errors.Join(extract(c.ctx), c.keep(ann, "burst", time.Hour)))
+		c.refusedFor(errs.Exists, "--keep forever", extract(c.ctx))
+		c.must(errors.Join(c.keep(ann, "burst", 0), extract(c.ctx)))
+		for _, file := range c.pieces("burst")[0].Copies {
+			c.must(c.disks[file.Segment].Remove(file.File.String()))
+		}
+		c.must(second(c.stores[0].AcceptLoss(c.ctx, ann, "burst")))
+		c.refused(errs.Exists, extract(c.ctx))
+	})
+}
