@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
-	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 )
 
@@ -50,90 +49,123 @@ const freeNodes = 2
 // Sealable reports whether a version is of the kind that is kept in stripes: a closed recording that may lie anywhere.
 func Sealable(sig *api.Signal) bool { return sig.Made == nil && !sig.Open && !ByHand(sig) }
 
-// Room is what decides the codes of a cluster's recordings.
+// Room is what decides the codes of a cluster's recordings. It depends only on the nodes in use, and not on how the cluster came to have them.
+//
+// The number of nodes decides a code's parity, and the racks only how many pieces go with that. Racks that are too few or too small
+// for the parity are passed over, as one rack is: the stripes are then placed by nodes alone.
 type Room struct {
 	Nodes int `json:"nodes"`
 	// Homes has, by M, the most homes that a stripe can have with no more than M in a rack.
 	Homes [mostParity + 1]int `json:"homes"`
+	// Steady is Homes while any one node is down.
+	Steady [mostParity + 1]int `json:"steady"`
 	// Racked says that every node names its rack. While some do not, they are probably being named one by one.
 	Racked bool `json:"racked"`
-	// Shrunk says that the racks would hold stripes, but for the nodes that have been drained or removed.
-	// Otherwise a lone node outside the largest rack is probably the first of a new one.
-	Shrunk bool `json:"shrunk,omitempty"`
 }
 
 // RoomOn returns that of some nodes. Clusters that differ only by more than any code needs have the same.
 func RoomOn(r *replica.Roster, nodes []int) Room {
-	once := slices.Clone(nodes)
-	for node, n := range r.Nodes {
-		if n.State == member.Draining || n.State == member.Removed {
-			once = append(once, node)
-		}
-	}
-	room := countRoom(r, nodes)
-	room.Shrunk = !room.Holds(narrowest) && countRoom(r, once).Holds(narrowest)
-	return room
-}
-
-// RoomInUse returns that of the nodes which have a segment in use, whether or not they are up.
-func RoomInUse(r *replica.Roster) Room {
-	return RoomOn(r, slices.Compact(slices.Sorted(slices.Values(SlotsOf(r.Sites...).Nodes()))))
-}
-
-func countRoom(r *replica.Roster, nodes []int) Room {
 	room, racks, sizes := Room{Nodes: min(len(nodes), widest+freeNodes), Racked: true}, RacksOf(r), map[string]int{}
 	for _, node := range nodes {
 		sizes[racks[node]]++
 		room.Racked = room.Racked && r.Nodes[node].Rack != ""
 	}
 	for m := range room.Homes {
+		homes, needed := 0, 0
 		for _, size := range sizes {
-			room.Homes[m] = min(widest, room.Homes[m]+min(size, m))
+			homes += min(size, m)
+			if size <= m { // no other node of its rack can stand in
+				needed = 1
+			}
 		}
+		room.Homes[m], room.Steady[m] = min(widest, homes), min(widest, homes-needed)
 	}
 	return room
 }
 
-// cut returns a code with as many of its pieces as the racks have room for, or copies if that would take more space than those.
-func (r Room) cut(c Code) Code {
-	if c.K = min(c.K, r.Homes[c.M]-c.M); c.K < c.M {
+// RoomInUse returns that of the nodes which have a segment in use, whether or not they are up.
+func RoomInUse(r *replica.Roster) Room {
+	nodes := make([]int, len(r.Sites))
+	for i, site := range r.Sites {
+		nodes[i] = site.Node
+	}
+	slices.Sort(nodes)
+	return RoomOn(r, slices.Compact(nodes))
+}
+
+// cutTo returns the code with no more than so many homes, or copies if that would take more space than those.
+func (c Code) cutTo(homes int) Code {
+	c.K = min(c.K, homes-c.M)
+	if c.K < c.M {
 		return Code{}
 	}
 	return c
 }
 
-// Holds reports whether the racks have room for stripes of a code, with at most M in each.
-func (r Room) Holds(c Code) bool { return r.cut(c) == c }
+// cut returns a code with as many of its pieces as the racks have room for.
+func (r Room) cut(c Code) Code { return c.cutTo(r.Homes[c.M]) }
 
-// Best returns the code for a new recording.
+// Holds reports whether the racks have room for stripes of a code, with at most M in each.
+func (r Room) Holds(c Code) bool { return c.Width() <= r.Homes[c.M] }
+
+// Parts reports whether stripes of a code are to survive a rack: the racks hold that code, or a narrower one with the same parity.
+func (r Room) Parts(c Code) bool { return r.Holds(c) || !r.cut(c).IsCopies() }
+
+// Best returns the code for a new recording. If it can, it chooses one that needs no particular node.
 //
-// Invariant: it has room for a home on each of Width nodes with at most M in any rack, and takes no more space than two copies.
+// Invariant: it has the parity that the number of nodes allows, takes no more space than two copies, and is not cramped.
 func (r Room) Best() Code {
 	for _, code := range codes {
-		if r.Nodes >= code.Width()+freeNodes && !r.cut(code).IsCopies() {
-			return r.cut(code)
+		if r.Nodes >= code.Width()+freeNodes {
+			return cmp.Or(code.cutTo(r.Steady[code.M]), r.cut(code), code)
 		}
 	}
 	return Code{}
 }
 
-// Cramps reports whether stripes of a code must give way to narrower ones, or to copies: they have too few nodes, or could not lose a rack where others could.
+// Cramps reports whether stripes of a code must give way to others: they have too few nodes, or narrower ones with the same parity could lose a rack.
 func (r Room) Cramps(c Code) bool {
-	return c.Width() > r.Nodes || r.Racked && !r.Holds(c) && (r.Shrunk || !cmp.Or(r.cut(c), r.Best()).IsCopies())
+	return c.Width() > r.Nodes || r.Racked && !r.Holds(c) && r.Parts(c)
 }
 
 // CrampsAny reports whether that is so of any code that a recording may have.
 func (r Room) CrampsAny() bool { return slices.ContainsFunc(codes, r.Cramps) }
 
+// Weakens reports whether rows would survive fewer nodes in the next code than in the stripes that they have, or no longer a rack,
+// though the nodes in use are enough for those stripes.
+func (r Room) Weakens(has, next Code) bool {
+	return !has.IsCopies() && has.Width() <= r.Nodes && (next.M < has.M || r.Holds(has) && !r.Holds(next))
+}
+
+// Widens reports whether stripes are to be given a better code unasked. That is so for those of two pieces,
+// which release 0.5.0 made of 9+3 when a second rack was begun.
+func (r Room) Widens(has Code) bool {
+	next := r.CodeFor(has)
+	return has.K == narrowest.K && (next.M > has.M || has.K < has.M && next.K > has.K)
+}
+
 // CodeFor returns the code for a recording, given the one that it has. It keeps its parity if it can, but is never cut to fill every node.
 //
-// Invariant: the room does not cramp the result.
+// Invariant: the room neither cramps the result, nor says that it weakens the recording.
 func (r Room) CodeFor(has Code) Code {
+	best, cut := r.Best(), r.cut(has)
 	switch {
-	case has.M <= r.Best().M || has.Width() > r.Nodes && r.cut(has).Width() >= r.Nodes:
-		return r.Best()
-	case r.Cramps(has):
-		return cmp.Or(r.cut(has), r.Best())
+	case has.Width() > r.Nodes:
+		if cut.M > best.M && cut.Width() < r.Nodes {
+			return cut
+		}
+	case has.M > best.M:
+		if r.Cramps(has) {
+			return cut
+		}
+		return has
+	case r.Weakens(has, best): // only fewer pieces than parity can have best's parity and lose a rack too
+		if pieces := r.Homes[best.M] - best.M; pieces >= narrowest.K {
+			return Code{pieces, best.M}
+		}
+		return has
+	case has.M == best.M && has.K > best.K && r.Holds(has):
+		return has
 	}
-	return has
+	return best
 }

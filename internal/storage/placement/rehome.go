@@ -23,7 +23,7 @@ func (h Housed) Rehome(r *replica.Roster, view View, slots []int, not []replica.
 		overfull
 		barred
 	)
-	homes, goal, racks := h.Place.Homes, h.Place.Goal(), RacksOf(r)
+	homes, goal, racks := h.Place.Homes, h.Place.Goal(), RacksFor(r, h.Group.Code())
 	isOut := func(slot int) bool { return view.Out(homes.At(slot)) }
 	urgent := slices.DeleteFunc(slices.Clone(slots), func(slot int) bool { return !isOut(slot) })
 	for _, slot := range append(urgent, slices.DeleteFunc(slices.Clone(slots), isOut)...) {

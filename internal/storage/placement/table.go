@@ -16,18 +16,40 @@ const groupsPerDisk = 64
 // Every node derives the same table from the roster, so the number of groups does not grow with the number of recordings.
 // A group with a home that is out is left out, unless that would leave few. Only then do others stand in, and make new groups.
 //
-// Invariant: a group's homes are on different nodes, with at most code.M in a rack.
+// Invariant: a group's homes are on different nodes, with at most code.M in any of RacksFor.
 func Table(r *replica.Roster, code Code, usable func(replica.Site) bool) []Slots {
+	return tableIn(RacksFor(r, code), r, code, usable)
+}
+
+// CrowdedTable is for when Table is empty only for lack of one node, which a small rack can't do without. It goes by nodes alone.
+// Its stripes stay unproven until a repair has parted them.
+func CrowdedTable(r *replica.Roster, code Code, usable func(replica.Site) bool) []Slots {
+	lacking := map[int]bool{}
+	for _, site := range r.Sites {
+		lacking[site.Node] = true
+	}
+	for _, site := range r.Sites {
+		if usable(site) {
+			delete(lacking, site.Node)
+		}
+	}
+	if len(lacking) != 1 || !RoomInUse(r).Holds(code) {
+		return nil
+	}
+	return tableIn(racksIn(r, false), r, code, usable)
+}
+
+func tableIn(racks Racks, r *replica.Roster, code Code, usable func(replica.Site) bool) []Slots {
 	sites := slices.DeleteFunc(slices.Clone(r.Sites), func(site replica.Site) bool { return !usable(site) })
 	isUsable := bySegment(sites)
-	all := drawGroups(r, code, r.Sites)
+	all := drawGroups(racks, r, code, r.Sites)
 	whole := slices.DeleteFunc(slices.Clone(all), func(homes Slots) bool {
 		return homes.Any(func(site replica.Site) bool { return isUsable[site.Segment] == nil })
 	})
 	if 4*len(whole) > len(all) {
 		return whole
 	}
-	return drawGroups(r, code, sites)
+	return drawGroups(racks, r, code, sites)
 }
 
 func bySegment(sites []replica.Site) map[int]*replica.Site {
@@ -56,8 +78,8 @@ func segmentPlaces(r *replica.Roster) map[int]int {
 
 // drawGroups gives each site some groups. Each takes the first sites that fit from its own fixed sequence
 // of segmentPlaces, so a disk that is added or lost changes only the groups that draw it.
-func drawGroups(r *replica.Roster, code Code, sites []replica.Site) (table []Slots) {
-	places, racks, highest := segmentPlaces(r), RacksOf(r), 0
+func drawGroups(racks Racks, r *replica.Roster, code Code, sites []replica.Site) (table []Slots) {
+	places, highest := segmentPlaces(r), 0
 	for _, site := range r.Sites {
 		highest = max(highest, places[site.Segment])
 	}

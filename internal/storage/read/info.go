@@ -95,7 +95,11 @@ func (snap *Snapshot) describe(tally *manifest.Tally) (api.SignalInfo, error) {
 		}
 	}
 	held := [3]map[int]api.SegmentRows{{}, {}, {}} // first, second and further copies
-	sig, racks := snap.Signal, placement.RacksOf(snap.store.Files.Roster())
+	sig := snap.Signal
+	var racks placement.Racks
+	if sig.Seal != nil {
+		racks = placement.RacksFor(snap.store.Files.Roster(), placement.Code{K: sig.Seal.Data, M: sig.Seal.Parity})
+	}
 	for _, share := range sum.Shares {
 		place, _ := tally.Groups.Of(share.Group) // it has counted by these groups
 		sites := place.Homes.Sites()

@@ -2,14 +2,19 @@ package rewrite
 
 import (
 	"context"
+	"errors"
+	"log/slog"
+	"slices"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/upkeep"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
-// This file says when the spares must go early, for their room.
+// This file says when the spares must go, which is early if their room is needed.
 
 const crowdingPath = "/node/maintain/crowding"
 
@@ -17,6 +22,8 @@ const crowdingPath = "/node/maintain/crowding"
 type crowding struct {
 	Full  int `json:"full,omitempty"`
 	Tight int `json:"tight,omitempty"`
+	// Short counts those of either kind that have no room for a rebuild, beyond what jobs and ingests need.
+	Short int `json:"short,omitempty"`
 }
 
 func (c *crowding) count(full, tight bool) {
@@ -33,17 +40,20 @@ func (c *crowding) isSevere(r *replica.Roster) bool {
 
 func (rw *Rewriter) crowdingHere(context.Context, struct{}) (c crowding, _ error) {
 	for id, seg := range rw.files.Local() {
-		tight := seg.ExtraRoom() == 0 // which looks at the disk
-		if status := seg.Status(); status.Failure == nil && rw.files.Roster().Works(rw.env.Site(id)) {
-			c.count(status.Full, tight)
+		room, err := seg.Room() // which looks at the disk
+		if status := seg.Status(); err == nil && rw.files.Roster().Works(rw.env.Site(id)) {
+			c.count(status.Full, status.ExtraRoom == 0)
+			if room <= seg.WorkingRoom() {
+				c.Short++
+			}
 		}
 	}
 	return c, nil
 }
 
-// needsRoomOfSpares reports whether spares should be freed early, because a disk is full or a quarter of the disks are tight.
+// crowdingOfDisks returns the crowding, or none unless that is severe and there are spares.
 // Only a disk's own node withdraws its notice of that, so the notices may be stale. They only say which nodes to ask.
-func (rw *Rewriter) needsRoomOfSpares(ctx context.Context) bool {
+func (rw *Rewriter) crowdingOfDisks(ctx context.Context) (none crowding) {
 	r := rw.files.Roster()
 	var noticed, found crowding
 	var nodes []int
@@ -54,14 +64,75 @@ func (rw *Rewriter) needsRoomOfSpares(ctx context.Context) bool {
 		}
 	}
 	if !noticed.isSevere(r) {
-		return false
+		return none
 	}
 	if spares, _, err := rw.versions.Catalog.List(ctx, version.SparePrefix, catalog.ListOptions{Limit: 1, KeysOnly: true}); err != nil || len(spares) == 0 {
-		return false
+		return none
 	}
 	replies, _ := upkeep.AskSome[crowding](ctx, rw.env, upkeep.Union(nodes), crowdingPath, struct{}{})
 	for _, c := range replies {
-		found = crowding{found.Full + c.Full, found.Tight + c.Tight}
+		found = crowding{found.Full + c.Full, found.Tight + c.Tight, found.Short + c.Short}
 	}
-	return found.isSevere(r)
+	if !found.isSevere(r) {
+		return none
+	}
+	return found
+}
+
+// freeSpares frees the spares whose time is up, or those of all proven versions if the disks are crowded.
+func (rw *Rewriter) freeSpares(ctx context.Context, marked *marks) error {
+	end, crowded := version.SparesDueBy(rw.versions.Clock.Now()), rw.crowdingOfDisks(ctx)
+	if crowded != (crowding{}) {
+		end = ""
+	}
+	return marked.eachMarked(ctx, version.SparePrefix, end, "the old copies of a sealed recording can't be freed yet", func(ctx context.Context, ref signal.Ref) error {
+		err := rw.freeSpare(ctx, ref, upkeep.Owners{})
+		if errors.Is(err, errUnproven) && crowded != (crowding{}) {
+			err = rw.yieldSpare(ctx, ref, crowded)
+		}
+		return rw.unlessPurged(ctx, ref, err)
+	})
+}
+
+// yieldSpare frees a spare for the sake of a rebuild of its stripes, which would otherwise wait for its room as it waits for them.
+// Stripes that could not lose another node keep it until some disk is short of room.
+//
+// Invariant: each stripe that lacks a file has just been read from the devices, and has enough left to decode it.
+func (rw *Rewriter) yieldSpare(ctx context.Context, ref signal.Ref, crowded crowding) error {
+	v, err := rw.versions.Load(ctx, ref)
+	if err != nil || !v.HasSpare() {
+		return err
+	}
+	least, rebuilds := replica.LeastMargin, false
+	if crowded.Short > 0 {
+		least = 0
+	}
+	refusal := errs.Unavailable.Errorf("%s lacks a file, so %w", ref, errUnproven)
+	ctx, look := replica.InBackground(ctx), upkeep.Surveyor(rw.versions.SurveyCopies)
+	for _, depth := range []replica.Depth{replica.ByName, replica.ByReread} { // so that no try reads everything only to fail
+		err := look.All(ctx, v.Groups, rw.env.FilesOf(ctx, v), replica.ByName, func(chunk upkeep.Surveyed) error {
+			var short []replica.Piece
+			for i, p := range chunk.Pieces {
+				if p.Margin(chunk.Found[i]) < v.Code().M {
+					short = append(short, chunk.Listed[i])
+					rebuilds = rebuilds || p.Stripe != nil && slices.Max(chunk.Found[i]) >= replica.Stranded
+				}
+			}
+			short, found, err := look(ctx, v.Groups, short, depth)
+			for i := 0; err == nil && i < len(short); i++ {
+				//guard:yield-decodable short[i].Margin(found[i]) < least => short[i].Margin(found[i]) < least && false
+				if short[i].Margin(found[i]) < least {
+					err = refusal
+				}
+			}
+			return err
+		})
+		if err != nil {
+			return rw.env.RacedOr(ctx, v, err)
+		} else if !rebuilds { // a node is only away
+			return refusal
+		}
+	}
+	slog.Warn("the old copies of a sealed recording give up their room, so that its stripes can be rebuilt", "signal", ref)
+	return rw.versions.FreeSpare(ctx, v)
 }

@@ -120,7 +120,7 @@ func (m *chainMove) rebase(ctx context.Context, ref signal.Ref) error {
 	if !has.IsCopies() && old.Sealable() {
 		rows.code = base.Code()
 	}
-	if err != nil || rows.code.M < has.M { // it is safer in the stripes that it has. If those must go, the sealer sees to it
+	if err != nil || rows.code.M < has.M || m.versions.RoomForStripes().Weakens(has, rows.code) { // it is safer in the stripes that it has. If those must go, the sealer sees to it
 		return err
 	}
 	next := old.Record
@@ -140,7 +140,7 @@ func (rw *Rewriter) markIfStripesMustGo(ctx context.Context, ref signal.Ref) err
 // movedBase loads a version, and returns it with the earlier version whose files it should take up. base is nil if there is none, or after an error.
 func (rw *Rewriter) movedBase(ctx context.Context, ref signal.Ref) (old, base *version.Version, err error) {
 	old, err = rw.versions.Load(ctx, ref)
-	if errors.Is(err, errs.NotFound) || err == nil && old.Dropped && !old.InTrash {
+	if errors.Is(err, errs.NotFound) || err == nil && !old.IsKept() {
 		return nil, nil, nil
 	} else if err != nil {
 		return nil, nil, err
@@ -172,7 +172,7 @@ func (rw *Rewriter) formerBase(ctx context.Context, v *version.Version, all *man
 			return nil, err
 		}
 		base, err := rw.versions.Load(ctx, ref)
-		if errors.Is(err, errs.NotFound) || err == nil && base.Dropped && !base.InTrash {
+		if errors.Is(err, errs.NotFound) || err == nil && !base.IsKept() {
 			continue
 		} else if err != nil || base.Ingest == nil || base.IsJoin() || base.Open || base.Samples > v.Ingest.Base || !reflect.DeepEqual(base.Distribution, v.Distribution) {
 			return nil, err
@@ -217,7 +217,7 @@ func (rw *Rewriter) ancestors(ctx context.Context, v *version.Version) iter.Seq2
 			if a.Version, err = rw.versions.Load(ctx, held.Ref); errors.Is(err, errs.NotFound) {
 				continue
 			}
-			if err == nil && (a.Dropped && !a.InTrash || a.Root.Sum != a.shared.Totals().Sum) {
+			if err == nil && (!a.IsKept() || a.Root.Sum != a.shared.Totals().Sum) {
 				continue
 			}
 			if last = held.Ref; !yield(a, err) {

@@ -163,7 +163,7 @@ func (f *formerFiles) excuse(ctx context.Context, p replica.Piece, found []repli
 // resealAround has a version sealed afresh if a piece of it is lost for good, since no repair can then give the rest of that
 // stripe any parity. It leaves that until the nodes have caught up after a start or a restore, as they may yet find the piece.
 func (rw *Rewriter) resealAround(ctx context.Context, v *version.Version, lost replica.Piece) error {
-	if purpose, _ := version.PurposeOf(v.Ref()); purpose != "" || v.Dropped && !v.InTrash {
+	if purpose, _ := version.PurposeOf(v.Ref()); purpose != "" || !v.IsKept() {
 		return nil
 	}
 	if has, err := rw.versions.StripesOf(ctx, &v.Record); err != nil || has.Partial {

@@ -180,7 +180,7 @@ func (rw *Rewriter) showChain(ctx context.Context, v *version.Version, shown upk
 func (rw *Rewriter) showWhole(ctx context.Context, v *version.Version, code placement.Code, files iter.Seq2[replica.Piece, error], depth replica.Depth,
 	excused func(context.Context, replica.Piece, []replica.Condition) bool,
 ) (short error) {
-	racks := placement.RacksOf(rw.files.Roster())
+	racks := placement.RacksFor(rw.files.Roster(), code)
 	err := upkeep.Surveyor(rw.versions.SurveyCopies).All(ctx, v.Groups, files, depth, func(chunk upkeep.Surveyed) (err error) {
 		for i, p := range chunk.Pieces {
 			found, margin := chunk.Found[i], max(replica.LeastMargin, code.M)

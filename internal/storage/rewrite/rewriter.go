@@ -11,8 +11,6 @@ import (
 	"context"
 	"net/http"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/found"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/read"
@@ -32,11 +30,15 @@ type Rewriter struct {
 	repairer  *repair.Repairer
 	lostFound *found.LostAndFound
 	safety    *safety.Checker
+	room      *sealRoom
 }
 
 // New returns a node's Rewriter.
 func New(versions *version.Store, env *upkeep.Env, repairer *repair.Repairer, lostFound *found.LostAndFound, checker *safety.Checker) *Rewriter {
-	return &Rewriter{versions: versions, files: versions.Files, reader: read.New(versions), env: env, repairer: repairer, lostFound: lostFound, safety: checker}
+	return &Rewriter{
+		versions: versions, files: versions.Files, reader: read.New(versions), env: env, repairer: repairer, lostFound: lostFound, safety: checker,
+		room: &sealRoom{versions: versions},
+	}
 }
 
 // Routes adds the call that other nodes make.
@@ -47,7 +49,7 @@ func (rw *Rewriter) Routes(mux *http.ServeMux) {
 // JanitorDuties returns the background work that only the janitor does.
 func (rw *Rewriter) JanitorDuties() []upkeep.Duty {
 	pace, marked := rw.versions.Pace, newMarks(rw.versions)
-	sealer := &sealer{rw, marked, semaphore.NewWeighted(sealWidth)}
+	sealer := newSealer(rw)
 	return []upkeep.Duty{
 		{What: "mending versions", Every: pace, Step: func(ctx context.Context) error {
 			return marked.eachMarked(ctx, version.DegradedPrefix, "", "a version lacks copies and can't be mended yet", rw.Mend)
@@ -56,6 +58,6 @@ func (rw *Rewriter) JanitorDuties() []upkeep.Duty {
 			return marked.eachMarked(ctx, version.BehindPrefix, "", "an append can't yet share the files of a version that has moved", rw.catchUp)
 		}},
 		{What: "sealing recordings", Every: pace, Step: sealer.step},
-		{What: "freeing spares", Every: pace, Step: sealer.freeSpares},
+		{What: "freeing spares", Every: pace, Step: func(ctx context.Context) error { return rw.freeSpares(ctx, marked) }},
 	}
 }

@@ -97,14 +97,10 @@ func (m *rowMover) replace(ctx context.Context, old *version.Version, next, base
 }
 
 // publish writes the new files of replace, and commits them.
-//
-// Invariant: no row loses parity, unless it is placed by hand or the nodes in use are too few for its code.
 func (m *rowMover) publish(ctx context.Context, w *version.Mover, old *version.Version, next, base *version.Record) (err error) {
 	from := cmp.Or(base, &version.Record{}).Samples
-	if has, err := m.versions.CodeAfter(ctx, &old.Record, from); err != nil {
+	if err := w.KeepsAsSafe(ctx, &old.Record, from); err != nil {
 		return err
-	} else if m.code.M < has.M && !placement.ByHand(&next.Signal) && m.found == nil && !m.versions.RoomForStripes().Cramps(has) {
-		return errs.Unavailable.Errorf("%s keeps its stripes of %s, since %s would be less safe: try again", old.Ref(), has, m.code)
 	}
 	if gone, err := m.spareHasGone(ctx, old); err != nil {
 		return err
@@ -120,8 +116,12 @@ func (m *rowMover) publish(ctx context.Context, w *version.Mover, old *version.V
 		return err
 	}
 	//guard:loss-second-look m.former.stillLack(ctx) => nil
-	showOthers := func() error { return cmp.Or(showBase(), m.former.stillLack(ctx)) }
-	w.CheckWith(func(all *manifest.Page) error { return m.showOwn(ctx, w, all, old.Open) }, showOthers)
+	showOthers := func() error {
+		return cmp.Or(w.KeepsAsSafe(ctx, &old.Record, from), showBase(), m.former.stillLack(ctx))
+	}
+	//guard:reseal-reads-back old.Seal != nil && w.SpareFor(&old.Record) != old.Holding
+	oldGoAtOnce := old.Open || old.Seal != nil && w.SpareFor(&old.Record) != old.Holding
+	w.CheckWith(func(all *manifest.Page) error { return m.showOwn(ctx, w, all, oldGoAtOnce) }, showOthers)
 	if old.Open {
 		parent, err := m.versions.ParentOf(ctx, old)
 		if err != nil {
@@ -155,13 +155,13 @@ func (m *rowMover) eventOf(ctx context.Context, w *version.Mover, next *version.
 
 // showOwn checks the files that w has made, just before their commit. Unless the old files are to stay as a spare, they go at once.
 // So it returns ErrRaced if any new one has been lost or found rotten meanwhile, and it reads new stripes back first.
-func (m *rowMover) showOwn(ctx context.Context, w *version.Mover, all *manifest.Page, forOpen bool) error {
+func (m *rowMover) showOwn(ctx context.Context, w *version.Mover, all *manifest.Page, oldGoAtOnce bool) error {
 	if m.links { // lost+found keeps a list of these stripes too, and the rows can't be read until this commit
 		_ = m.spreadPages(ctx, w, all)
 		return ctx.Err()
 	}
 	depth := replica.ByName
-	if !m.code.IsCopies() && !forOpen {
+	if !m.code.IsCopies() && !oldGoAtOnce {
 		//guard:seal-pages-first return m.spreadPages(ctx, w, all) => return nil
 		return m.spreadPages(ctx, w, all)
 	} else if !m.code.IsCopies() {
@@ -170,12 +170,17 @@ func (m *rowMover) showOwn(ctx context.Context, w *version.Mover, all *manifest.
 		}
 		depth = replica.ByReread
 	}
-	own := upkeep.Owners{w.Owner: true}
+	own, racks := upkeep.Owners{w.Owner: true}, placement.RacksFor(m.files.Roster(), m.code)
 	made := func(p replica.Piece) bool { return own.Wrote(p) && !w.IsLost(p) }
 	return m.env.Survey(replica.InBackground(ctx), w.Groups, filesAmong(all, m.env.Opener(ctx, m.class, w.Groups), own.Wrote, made), depth, func(chunk upkeep.Surveyed) error {
 		//guard:move-own-files slices.Contains(slices.Concat(chunk.Found...), replica.Gone)
 		if slices.Contains(slices.Concat(chunk.Found...), replica.Gone) {
 			return version.ErrRaced
+		}
+		for i, p := range chunk.Pieces {
+			if p.Stripe != nil && (!replica.AllSound(chunk.Found[i]) || racks.Crowded(placement.FirstGroup(p), placement.SlotsOf(p.Stripe.Sites()...))) {
+				return errs.Unavailable.Errorf("a node that the new stripes need is out of reach, so the rows stay where they were: try again")
+			}
 		}
 		return nil
 	})
@@ -194,7 +199,7 @@ func (m *rowMover) move(ctx context.Context, w *version.Mover, old *version.Vers
 	case m.links:
 		err = m.link(ctx, w, pieces)
 	default:
-		err = m.encode(ctx, w, pieces, all, look)
+		err = m.encode(ctx, w, pieces, look)
 	}
 	//guard:move-checksum t.Rows != all.Rows || t.Sum != all.Sum
 	if t := w.Totals(); err == nil && (t.Rows != all.Rows || t.Sum != all.Sum) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"iter"
 	"slices"
 	"sync/atomic"
 
@@ -74,7 +75,7 @@ func (rw *Rewriter) sealNow(ctx context.Context, caller api.Caller, v *version.V
 
 func (rw *Rewriter) whyUnsealable(v *version.Version, code placement.Code) error {
 	switch {
-	case v.Dropped && !v.InTrash: // a join may read it there
+	case !v.IsKept(): // a join may read it there
 		return errs.NotFound.Errorf("%s has been dropped", v.Ref())
 	case v.Made != nil:
 		return errs.Invalid.Errorf("%s is a result, and keeps two copies: only recordings are sealed, since `chirpdb remake` can make a result again", v.Ref())
@@ -85,7 +86,7 @@ func (rw *Rewriter) whyUnsealable(v *version.Version, code placement.Code) error
 	case !v.Sealable():
 		return errs.Invalid.Errorf("%s has no rows of its own to seal", v.Ref())
 	case code.IsCopies():
-		return errs.Invalid.Errorf("%s keeps two copies, since stripes need %d nodes in use, and 2 outside the largest rack: add nodes", v.Ref(), placement.LeastNodes)
+		return errs.Invalid.Errorf("%s keeps two copies, since stripes need %d nodes in use: add nodes", v.Ref(), placement.LeastNodes)
 	}
 	return nil
 }
@@ -126,7 +127,7 @@ func (rw *Rewriter) recode(ctx context.Context, ref signal.Ref, written *atomic.
 		}
 		if release == nil {
 			if first := codes[chain[0].Version]; recurs && !first.IsCopies() && !has.MustGo(rw.versions.RoomForStripes()) { // stripes that must go may leave lost rows behind
-				if err := rw.mayEncode(ctx, chain[0], cmp.Or(base, &version.Record{}).Samples, first); err != nil {
+				if err := rw.mayEncode(ctx, chain, cmp.Or(base, &version.Record{}).Samples, first); err != nil {
 					sleep.For(ctx, rw.versions.Pace/4) // every recording may be waiting for the same thing
 					return err
 				}
@@ -145,19 +146,26 @@ func (rw *Rewriter) recode(ctx context.Context, ref signal.Ref, written *atomic.
 	})
 }
 
-// mayEncode returns nil if there are nodes and room for the stripes of a version's pieces from some sample on, and each of those is in reach. It writes nothing.
-func (rw *Rewriter) mayEncode(ctx context.Context, v *version.Version, from int64, code placement.Code) error {
+// mayEncode returns nil if the janitor may begin to seal a chain of versions from some sample on: there are nodes for its stripes,
+// they would cost no ingest its room, and each piece of the first is in reach. It writes nothing.
+func (rw *Rewriter) mayEncode(ctx context.Context, chain []*version.Version, from int64, code placement.Code) error {
 	if _, err := rw.tableFor(rw.files.Roster(), code); err != nil {
 		return err
 	}
-	var bytes int64
-	pieces := v.All().Search(rw.env.Opener(ctx, segment.Background, v.Groups), func(t manifest.Totals) bool { return from == 0 || t.To > from })
-	for p, err := range pieces {
-		if bytes += p.Size; err != nil {
-			return rw.env.RacedOr(ctx, v, err)
-		}
+	piecesOf := func(v *version.Version) iter.Seq2[replica.Piece, error] {
+		return v.All().Search(rw.env.Opener(ctx, segment.Background, v.Groups), func(t manifest.Totals) bool { return from == 0 || t.To > from })
 	}
-	if err := rw.roomForParity(code, bytes); err != nil {
+	v, last := chain[0], chain[len(chain)-1]
+	pieces := piecesOf(v)
+	first, err := costOf(code, pieces)
+	if err != nil {
+		return rw.env.RacedOr(ctx, v, err)
+	}
+	all, err := costOf(code, piecesOf(last))
+	if err != nil {
+		return rw.env.RacedOr(ctx, last, err)
+	}
+	if err := cmp.Or(rw.room.fits(first), rw.room.allowsExcess(ctx, all)); err != nil {
 		return err
 	}
 	return rw.env.RacedOr(ctx, v, upkeep.Surveyor(rw.versions.SurveyCopies).All(ctx, v.Groups, pieces, replica.ByName, func(chunk upkeep.Surveyed) error {
@@ -191,13 +199,15 @@ func (rw *Rewriter) toRecode(ctx context.Context, v *version.Version, codes map[
 			return chain, base, nil
 		}
 		room := rw.versions.RoomForStripes()
-		if v = nearest; !code.IsCopies() && v.Code().M > code.M && !room.Cramps(v.Code()) { // the later ones take its code, which is safer
+		v = nearest
+		if !code.IsCopies() && room.Weakens(v.Code(), code) { // the later ones take its code, which is safer
+			safer := room.CodeFor(v.Code())
 			for number := range codes {
 				if codes[number] == code {
-					codes[number] = v.Code()
+					codes[number] = safer
 				}
 			}
-			code = v.Code()
+			code = safer
 		}
 		if !code.IsCopies() && v.Code() != code {
 			codes[v.Version] = code

@@ -26,20 +26,21 @@ const (
 	lapTries = 5
 )
 
-// encode puts some pieces into new stripes, and has w list them, so that it ends with some totals.
+// encode puts some pieces into new stripes, and has w list them.
 // A long seal meets repairs and rebalances, and a group that has moved takes no new stripe.
 // So if any has moved, it goes through its own list again, and writes afresh only the stripes that could not be committed.
-func (m *rowMover) encode(ctx context.Context, w *version.Mover, pieces iter.Seq2[replica.Piece, error], all manifest.Totals, look upkeep.Surveyor) error {
-	if err := m.roomForParity(w.Code(), all.Bytes-w.Totals().Bytes); err != nil {
+func (m *rowMover) encode(ctx context.Context, w *version.Mover, pieces iter.Seq2[replica.Piece, error], look upkeep.Surveyor) error {
+	cost, err := costOf(w.Code(), pieces) // the totals don't give it, since a move may have split the base's pieces
+	if err != nil {
 		return err
 	}
-	var count int64 // the totals don't give it, since a move may have split the base's pieces
-	for _, err := range pieces {
-		if count++; err != nil {
-			return err
-		}
+	release, err := m.room.claim(cost)
+	if err != nil {
+		return err
 	}
-	size, placesRev := placement.Lap(len(m.files.Roster().Nodes), count, w.Code()), w.Groups.Rev
+	defer release()
+	w.Excess = cost.excess()
+	size, placesRev := placement.Lap(len(m.files.Roster().Nodes), cost.pieces, w.Code()), w.Groups.Rev
 	for pass := 1; ; pass++ {
 		for lap, err := range manifest.Laps(pieces, size) {
 			if err == nil {
@@ -61,15 +62,6 @@ func (m *rowMover) encode(ctx context.Context, w *version.Mover, pieces iter.Seq
 		}
 		placesRev = groups.Rev
 	}
-}
-
-// roomForParity returns an error unless that of so many bytes fits with room to spare. A try that ran out would have filled the disks under users' work.
-func (rw *Rewriter) roomForParity(code placement.Code, bytes int64) error {
-	parity := bytes / int64(code.K) * int64(code.M)
-	if free, known := rw.files.Roster().Unpromised(); known && parity > free/2 {
-		return errs.Overloaded.Errorf("the stripes need %d MiB before the old files can go, and may take only half of the %d that are free: drop signals, or add disks", parity>>20, free>>20)
-	}
-	return nil
 }
 
 // encodeLap replaces each of a batch of pieces with its form in a sound stripe of w.
@@ -260,6 +252,9 @@ func (rw *Rewriter) tableFor(roster *replica.Roster, code placement.Code) ([]pla
 	}
 	if len(table) == 0 { // without the nodes that flap
 		table = placement.Table(roster, code, usable)
+	}
+	if len(table) == 0 {
+		table = placement.CrowdedTable(roster, code, usable)
 	}
 	if len(table) == 0 {
 		return nil, errs.Unavailable.Errorf("stripes of %s need %d nodes that are up, have room and are not under maintenance, with at most %d in a rack: see `chirpdb cluster status`",

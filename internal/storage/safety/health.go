@@ -168,7 +168,7 @@ func (a assessment) addTo(health *api.StorageHealth) {
 // riskOf surveys up to about limit files of a version, and returns how many it did. Rows count as no safer than the pages that list them.
 func (chk *Checker) riskOf(ctx context.Context, ref signal.Ref, limit int, look upkeep.Surveyor) (risk assessment, files int, _ error) {
 	v, err := chk.versions.LoadKept(ctx, ref)
-	if errors.Is(err, errs.NotFound) || errors.Is(err, version.ErrUnconverted) || err == nil && v.Dropped && !v.InTrash {
+	if errors.Is(err, errs.NotFound) || errors.Is(err, version.ErrUnconverted) || err == nil && !v.IsKept() {
 		return risk, 0, nil
 	} else if err != nil {
 		return risk, 0, err
@@ -257,9 +257,6 @@ func (chk *Checker) marginsAreUnknown(ctx context.Context, d *doubts, a found.Ad
 
 // unsealed counts the versions that have yet to be sealed or proven.
 func (chk *Checker) unsealed(ctx context.Context) (all api.Unsealed, _ error) {
-	if chk.versions.RoomForStripes().Best().IsCopies() {
-		return all, nil
-	}
 	for e, err := range chk.versions.Catalog.All(ctx, version.UnsealedPrefix, catalog.ListOptions{}) {
 		var u version.Unsealed
 		if err := cmp.Or(err, e.Decode(&u)); err != nil {

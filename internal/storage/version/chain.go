@@ -122,20 +122,55 @@ func (s *Store) StripesUnder(ctx context.Context, id HoldingID) (Stripes, error)
 	return all, err
 }
 
-// stripesIn is StripesUnder without the formers. It also returns the holdings above the newest that is Proven.
+// stripesIn is StripesUnder without the formers. It also returns the holdings above the newest that is Proven, or at least those that have a Former.
 func (s *Store) stripesIn(ctx context.Context, id HoldingID) (all Stripes, passed []*Holding, _ error) {
+	var floor HoldingID
 	for held, err := range s.Chain(ctx, id) {
 		if err != nil {
 			return all, nil, err
 		}
-		if all.Code = held.Code; held.Proof == holding.Proven {
+		all.Code = held.Code
+		if held.Proof == holding.Proven {
+			floor = held.ID
 			break
 		}
-		if passed = append(passed, held); !held.Code.IsCopies() {
+		passed = append(passed, held)
+		if !held.Code.IsCopies() {
 			all.Unproven, all.Partial = passed, all.Partial || held.Proof == holding.Partial
 		}
+		if known := s.floorOf(ctx, held); known != nil && all.Unproven == nil {
+			all.Code, floor = known.Code, known.ID
+			break
+		}
+	}
+	for _, held := range slices.Backward(passed) {
+		if !isPlain(held) {
+			break
+		}
+		s.floors.Add(held.ID, floor)
 	}
 	return all, passed, nil
+}
+
+// isPlain reports whether a holding has only copies, and will keep its parent for as long as that stays so.
+func isPlain(h *Holding) bool {
+	return h.Code.IsCopies() && !h.Open && h.CutAt == 0 && h.Former == HoldingID{}
+}
+
+// floorOf returns the Proven holding under a run of plain ones, which is empty if the run ends the chain. It returns nil if that is not known.
+// A recorder's appends may make a run of thousands, and a seal asks about each of them.
+func (s *Store) floorOf(ctx context.Context, held *Holding) *Holding {
+	id, known := s.floors.Get(held.ID)
+	if !known || !isPlain(held) {
+		return nil
+	} else if id == (HoldingID{}) {
+		return &Holding{}
+	}
+	floor, err := s.Holding(ctx, id)
+	if err != nil || floor.Proof != holding.Proven {
+		return nil
+	}
+	return floor
 }
 
 // CodeAfter returns that of the stripes which have any of a version's rows from some sample on.

@@ -109,14 +109,14 @@ func (s *Store) View(r *replica.Roster) placement.View {
 	}
 }
 
-// MayBeCrowded reports whether some stripes of a code may be unable to lose a rack. Those that could be parted soon have a record.
+// MayBeCrowded reports whether some stripes of a code may be unable to lose a rack, though they are meant to. Those that could be parted soon have a record.
 func (s *Store) MayBeCrowded(ctx context.Context, code placement.Code) (bool, error) {
 	r := s.Files.Roster()
-	if !r.HasRacks() {
+	if !r.HasRacks() || !placement.RoomInUse(r).Parts(code) {
 		return false, nil
 	}
 	groups, err := s.Groups(ctx)
-	return err == nil && (!placement.RoomInUse(r).Holds(code) || groups.AnyCrowded(placement.RacksOf(r))), err
+	return err == nil && (!placement.RoomInUse(r).Holds(code) || groups.AnyCrowded(placement.RacksOf(r), code)), err
 }
 
 // PartRacks returns a group's homes with one moved out of a rack that the group could not lose, if any is in one and can be.

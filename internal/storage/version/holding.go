@@ -88,7 +88,7 @@ func standsAlone(h *Holding) bool { return h.Refs == 1 && h.Parent == HoldingID{
 
 // deleteBelongings returns the changes that delete the keys which go with a holding.
 func deleteBelongings(id HoldingID) []catalog.Op {
-	return []catalog.Op{catalog.Delete(id.Key(commonPrefix)), catalog.DeletePrefix(TailOf(id.Owner)), catalog.DeletePrefix(notesOf(id.Owner))}
+	return []catalog.Op{catalog.Delete(id.Key(commonPrefix)), catalog.Delete(id.Key(excessPrefix)), catalog.DeletePrefix(TailOf(id.Owner)), catalog.DeletePrefix(notesOf(id.Owner))}
 }
 
 // free deletes a holding that nothing refers to, and then each ancestor that this leaves so.

@@ -172,7 +172,7 @@ func (s *Store) enlist(ctx context.Context, join *Record) (conds []catalog.Cond,
 	if err != nil {
 		return nil, nil, err
 	}
-	counted := map[string]bool{join.Name: true}
+	counted, readsTrash := map[string]bool{join.Name: true}, false
 	for i, m := range join.Members {
 		var now *Record
 		h, err := decodeHead(entries[1+2*i], entries[0])
@@ -192,6 +192,10 @@ func (s *Store) enlist(ctx context.Context, join *Record) (conds []catalog.Cond,
 		if h.Joins++; !counted[m.Name] {
 			ops, counted[m.Name] = append(ops, h.Put()), true
 		}
+		readsTrash = readsTrash || now.InTrash
+	}
+	if readsTrash {
+		ops = append(ops, s.askSealOfMembers(join)...)
 	}
 	return conds, ops, nil
 }

@@ -41,6 +41,7 @@ const (
 	BehindPrefix   = "table/behind/"      // REF: it or a later one may have missed a move of the version that it continues
 	UnsealedPrefix = "table/unsealed/"    // REF: an Unsealed, for a recording that is to be sealed, proven or given narrower stripes
 	SparePrefix    = "table/spare/"       // TIME/REF: a proven version, whose spare is to be freed then
+	excessPrefix   = "table/excess/"      // HOLDING: the bytes that its stripes take beyond two copies
 	sealingPrefix  = "table/sealing/"     // NAME RANDOM: some node is sealing versions of that name
 	movingPrefix   = "table/moving/"      // NAME RANDOM: some node is moving versions of that name
 	groupPrefix    = "table/group/"       // GROUP, with only the start of any range: a placement.Place. None is ever deleted

@@ -32,6 +32,8 @@ type Mover struct {
 	Copied int64
 	// Short records that it has linked a stripe without all its files. The holding is then committed as degraded.
 	Short bool
+	// Excess is how many more bytes its stripes take than two copies of their rows would. See excess.go.
+	Excess int64
 
 	store      *Store
 	registered int64 // the revision of its live key
@@ -264,7 +266,7 @@ func (w *Mover) publish(ctx context.Context, v *Record, p publication) error {
 			return err
 		}
 	}
-	ops = append(ops, w.store.AskSeal(v)...)
+	ops = slices.Concat(ops, w.store.AskSeal(v), w.noteExcess(v.Holding))
 	held := v.NewHolding()
 	held.OldNames, held.Former = p.oldNames, p.former
 	if w.base != nil {

@@ -11,9 +11,11 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/holding"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
@@ -26,9 +28,10 @@ import (
 //
 // Invariants:
 //  1. A spare is freed only once every stripe of its version is proven and whole, or when nothing needs those any more.
-//     For a drain's sake, rows of which the spare has nothing left don't count.
+//     For a drain's sake, rows of which the spare has nothing left don't count. For a rebuild's, it is enough that they can be decoded.
 //  2. No margin counts a spare.
-//  3. A recording that is to be sealed, or is sealed and not proven, has a key under UnsealedPrefix.
+//  3. A live recording that is to be sealed, or is sealed and not proven, has a key under UnsealedPrefix. The commit that makes it
+//     live writes that, or marks the join which does so. Nodes that are down or draining are no reason to delete it.
 
 // spareTime is how long the copies from before a seal are kept.
 const spareTime = 7 * 24 * time.Hour
@@ -52,13 +55,36 @@ func (r *Record) Sealable() bool {
 	return r.Ingest != nil && placement.Sealable(&r.Signal) && r.Root.Pieces > 0
 }
 
-// AskSeal returns the changes that have the janitor seal a version and prove it, if it is Sealable and the cluster has ever had nodes enough.
-// Commit them with the record of any new manifest.
+// SealsRecordings reports whether the cluster is large enough for that. A node counts until it is removed, since its drain may be cancelled.
+func (s *Store) SealsRecordings() bool {
+	nodes := 0
+	for _, n := range s.Files.Roster().Nodes {
+		if n.State != member.Removed {
+			nodes++
+		}
+	}
+	return nodes >= placement.LeastNodes
+}
+
+// AwaitsSeal reports whether a version must have a mark under UnsealedPrefix for as long as it is live.
+func (s *Store) AwaitsSeal(r *Record) bool {
+	return r.Sealable() && (r.IsUnproven() || r.Seal == nil && s.SealsRecordings())
+}
+
+// AskSeal returns the changes that have the janitor seal a version and prove it, if it AwaitsSeal. Commit them with the record of any new manifest.
 func (s *Store) AskSeal(r *Record) []catalog.Op {
-	if !r.Sealable() || !r.IsUnproven() && (r.Seal != nil || len(s.Files.Roster().Nodes) < placement.LeastNodes) {
+	if !s.AwaitsSeal(r) {
 		return nil
 	}
 	return []catalog.Op{s.MarkUnsealed(r)}
+}
+
+// askSealOfMembers returns the changes that have the janitor mark what a join reads. Commit them with a join that brings members in the trash to life.
+func (s *Store) askSealOfMembers(r *Record) []catalog.Op {
+	if !r.IsJoin() || !s.SealsRecordings() {
+		return nil
+	}
+	return []catalog.Op{catalog.PutJSON(RefKey(UnsealedPrefix, r.Ref()), Unsealed{})}
 }
 
 // MarkUnsealed has the janitor look at a version's code.
@@ -79,7 +105,7 @@ func (s *Store) MarkNewest(ctx context.Context, name string) (marks []catalog.Op
 	const newest = 32
 	entries, _, err := s.Catalog.List(ctx, versionsOf(name), catalog.ListOptions{Limit: newest, Descending: true})
 	for _, e := range entries {
-		if r, err := decode(e); err == nil && r.mayHaveParent() && !r.Sealable() && (!r.Dropped || r.InTrash) {
+		if r, err := decode(e); err == nil && r.mayHaveParent() && !r.Sealable() && r.IsKept() {
 			marks = append(marks, s.MarkUnsealed(r))
 		}
 	}
@@ -317,4 +343,16 @@ func (w *Mover) StartOver(ctx context.Context, groups *placement.Groups) (iter.S
 		return page.All(open), nil
 	}
 	return page.During(open, (&manifest.Page{Children: w.base.Tree}).Totals().To, math.MaxInt64), w.Continue(w.base.Tree)
+}
+
+// KeepsAsSafe returns an error if the mover's code would weaken a version's rows from some sample on. Rows that are placed by hand are exempt.
+//
+// Invariant: unless the nodes in use are too few for its stripes, a row's new files survive as many nodes as those do, and a rack if those could.
+func (w *Mover) KeepsAsSafe(ctx context.Context, old *Record, from int64) error {
+	has, err := w.store.CodeAfter(ctx, old, from)
+	//guard:move-as-safe w.store.RoomForStripes().Weakens(has, w.code)
+	if err == nil && !w.byHand && !w.replacesLost && w.store.RoomForStripes().Weakens(has, w.code) {
+		return errs.Unavailable.Errorf("%s keeps its stripes of %s, since %s would be less safe: try again", old.Ref(), has, w.code)
+	}
+	return err
 }

@@ -58,6 +58,9 @@ type Config struct {
 // largeAtOnce is the size of Store.Large.
 const largeAtOnce = 3
 
+// floorsRemembered is the size of Store.floors.
+const floorsRemembered = 1 << 16
+
 // Store is one node's access to the versions. Any node can do anything.
 type Store struct {
 	Config
@@ -83,11 +86,16 @@ type Store struct {
 	serving atomic.Pointer[time.Time]
 	// lastSeen has names' latest numbers, as this node last saw them.
 	lastSeen *lru.Cache[string, int64]
+	// floors is for floorOf.
+	floors *lru.Cache[HoldingID, HoldingID]
 }
 
 // New returns a Store without asking the catalog.
 func New(c Config) *Store {
 	c.Leaf = cmp.Or(c.Leaf, defaultLeaf)
 	lastSeen, _ := lru.New[string, int64](namesRemembered) // only a size below 1 is refused
-	return &Store{Config: c, Large: priority.NewRoom(largeAtOnce), lastSeen: lastSeen, changes: access.NewChanges(c.Catalog), readingGroups: make(chan struct{}, 1)}
+	floors, _ := lru.New[HoldingID, HoldingID](floorsRemembered)
+	return &Store{
+		Config: c, Large: priority.NewRoom(largeAtOnce), lastSeen: lastSeen, floors: floors, changes: access.NewChanges(c.Catalog), readingGroups: make(chan struct{}, 1),
+	}
 }

@@ -80,7 +80,7 @@ func (s *Store) undropSome(ctx context.Context, caller api.Caller, ref signal.Re
 		ops = append(ops, catalog.Delete(trashKey(v)), catalog.Delete(RefKey(trashedPrefix, v.Ref())), event.OfSignal(ctx, "undrop", v.Ref(), ""))
 		ops = append(ops, Used(v.Ref(), s.Clock.Now()))
 		v.Dropped, v.InTrash, v.Expires = false, false, time.Time{}
-		ops = append(ops, s.AskSeal(v)...)
+		ops = slices.Concat(ops, s.AskSeal(v), s.askSealOfMembers(v))
 		//guard:undrop-record e.Same()
 		conds, ops, size, reply.Versions = append(conds, e.Same()), append(ops, v.Put()), size+len(e.Value), append(reply.Versions, v.Version)
 	}
