@@ -168,6 +168,11 @@ func (t *task) Digest(rows []flow.Read, kind any, digests [][]byte, compute func
 	if !t.recalling {
 		if err := compute(); err != nil {
 			return err
+		} else if t.vouch == nil {
+			return nil
+		}
+		if vouched, err := t.vouch(); !vouched { // a digest would outlast the repair of a wrong copy
+			return err
 		}
 	}
 	for i, read := range rows {

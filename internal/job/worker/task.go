@@ -27,6 +27,8 @@ type task struct {
 	order  Order
 	// recalling says that it is only to give what the node remembers, and may read nothing.
 	recalling bool
+	// vouch is set in a stage of digests. It reports whether all that the task has read has passed its checksums.
+	vouch func() (bool, error)
 
 	report   Report
 	kept     *tile.Set
@@ -73,6 +75,11 @@ func (t *task) execute(ctx context.Context) (err error) {
 		if err := t.takeCore(ctx); err != nil {
 			return err
 		}
+	}
+	if t.run.stages[t.order.Task.Stage].Digests && !t.recalling {
+		var witness *replica.Witness
+		ctx, witness = replica.WithWitness(ctx)
+		t.vouch = func() (bool, error) { return witness.Verdict(ctx, t.worker.Store.Files) }
 	}
 	t.report.Proof, err = t.run.program.Run(rpc.Metered(ctx, &t.wire), t.order.Task, t)
 	t.report.Wire = t.wire.Load()

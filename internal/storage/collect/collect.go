@@ -54,7 +54,7 @@ func (col *Collector) Routes(mux *http.ServeMux) {
 // Duties returns the background work of every node.
 func (col *Collector) Duties() []upkeep.Duty {
 	return []upkeep.Duty{
-		{What: "collecting files", Every: col.env.SlowPace(), Step: (&rounds{Collector: col}).step},
+		{What: "collecting files", Every: col.env.SlowPace(), Step: (&rounds{Collector: col, mounts: map[int]int64{}}).step},
 		{What: "finding the files that need further copies", Every: col.env.SlowPace(), Step: (&decider{Collector: col}).step},
 	}
 }
@@ -65,6 +65,20 @@ type rounds struct {
 	seen   int64 // the last notice's revision
 	ticks  int
 	failed map[uint64]bool // owners whose pages could not be read, and which wait for a later tick
+	mounts map[int]int64   // by segment, as of the last round
+}
+
+// recheckReturned looks again at every owner on a disk that has come back. It listed no files while it was away, so it has missed that time's notices.
+func (c *rounds) recheckReturned() {
+	for id, seg := range c.files.Local() {
+		mounts := seg.Mounts()
+		if mounts > max(1, c.mounts[id]) && !seg.Status().Indexing {
+			c.mounts[id] = mounts
+			for _, owner := range seg.Owners() {
+				c.recheck.Add(owner)
+			}
+		}
+	}
 }
 
 func (c *rounds) step(ctx context.Context) error {
@@ -77,11 +91,13 @@ func (c *rounds) step(ctx context.Context) error {
 		var owners []uint64
 		if e.Rev > seen && e.Decode(&owners) == nil {
 			c.seen = max(c.seen, e.Rev)
+			c.files.Evict(owners)
 			for _, owner := range owners {
 				c.recheck.Add(owner)
 			}
 		}
 	}
+	c.recheckReturned()
 	if c.ticks++; c.ticks%upkeep.RetryPaces == 0 {
 		for owner := range c.failed {
 			c.recheck.Add(owner)
@@ -342,6 +358,7 @@ func (col *Collector) EachFile(ctx context.Context, o *version.Owner, visit func
 			} else if len(p.Further) > 0 {
 				need = segment.FurtherIfRoom
 			}
+			p = version.AsVouchedFor(h.Ref, p)
 			//guard:label-of-result h.Keeper(p) => h.ID
 			visit(p, h.Keeper(p), need)
 		}

@@ -22,7 +22,7 @@ func (col *Collector) setLabels(seg *segment.Segment, labels map[segment.Name]se
 	}
 }
 
-// decider completes the labels that don't say whether their files need further copies: those that were
+// decider completes the labels that don't say whether their files need further copies, or lack their checksums: those that were
 // written while a holding was open, or by an earlier release. It changes no file's group, and deletes nothing.
 type decider struct {
 	*Collector
@@ -73,7 +73,7 @@ func (col *Collector) decideOwner(ctx context.Context, o *version.Owner) (some b
 	for seg, was := range stored {
 		changes := maps.Clone(labels)
 		maps.DeleteFunc(changes, func(name segment.Name, l segment.Label) bool {
-			return l == was[name] || l.With(segment.Undecided) != was[name]
+			return l == was[name] || !was[name].IsIncomplete() || l.Identity() != was[name].Identity()
 		})
 		if len(changes) > 0 {
 			col.setLabels(seg, changes)
@@ -86,5 +86,14 @@ func (col *Collector) decideOwner(ctx context.Context, o *version.Owner) (some b
 // DecideNeeds does one round of the decider's work now.
 func (col *Collector) DecideNeeds(ctx context.Context) error {
 	_, _, err := col.decideNeeds(ctx, col.askCatalog)
+	return err
+}
+
+// CompleteLabels does the decider's work now for some owners, even those that are open. A label stays as it is if its page can't be read.
+func (col *Collector) CompleteLabels(ctx context.Context, ids []uint64) error {
+	owners, err := col.versions.Owners(ctx, ids, true)
+	for _, o := range owners {
+		_, _ = col.decideOwner(ctx, o) // the decider reports why
+	}
 	return err
 }

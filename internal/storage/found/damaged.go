@@ -40,14 +40,15 @@ func (lf *LostAndFound) mendUnclaimed(ctx context.Context, damaged []segment.Nam
 
 // rewriteDamaged reads a file into data, and writes that in place of its damaged copies of one name.
 func (lf *LostAndFound) rewriteDamaged(ctx context.Context, name segment.Name, file replica.Piece, data []byte) error {
-	if err := lf.files.FetchSpan(ctx, segment.Background, file, segment.Span{To: file.Size}, data); err != nil {
+	read, err := lf.files.FetchVerified(ctx, segment.Background, file, data)
+	if err != nil {
 		return err
 	}
 	damaged, failure := lf.CopiesAnywhere(ctx, []replica.Piece{file}, true)
 	mended := false
 	for _, c := range damaged[0] {
 		if c.File == name {
-			mended = lf.files.Overwrite(ctx, c, data) == nil || mended
+			mended = lf.files.PutBack(ctx, c, read) == nil || mended
 		}
 	}
 	if failure == nil && !mended { // it has no room, say. Its pages stay where they are

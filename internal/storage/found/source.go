@@ -106,6 +106,31 @@ func (lf *LostAndFound) FormsOf(ctx context.Context, r *version.Record) iter.Seq
 	}
 }
 
+// NotedFormsOf yields the full notes in lost+found of an open ingest, with their pages alone. One that a forgotten rebase wrote
+// lists the rows that the ingest continues, where no version does.
+func (lf *LostAndFound) NotedFormsOf(ctx context.Context, r *version.Record) iter.Seq2[*Source, error] {
+	return func(yield func(*Source, error) bool) {
+		files, _, err := lf.lostEverywhere(ctx, &r.Ingest.Writer)
+		if err != nil {
+			yield(nil, err)
+			return
+		}
+		for name, file := range files {
+			if !version.IsNote(name) {
+				continue
+			}
+			src, err := lf.readFound(ctx, file)
+			if err != nil || src.Ref() != r.Ref() || !src.Created.Equal(r.Created) {
+				continue
+			}
+			src.Page = &manifest.Page{Children: src.Page.Children}
+			if !yield(src, nil) {
+				return
+			}
+		}
+	}
+}
+
 // PiecesOf yields a source's pieces, each with the copies of it that can be read.
 func (lf *LostAndFound) PiecesOf(ctx context.Context, src *Source) iter.Seq2[replica.Piece, error] {
 	return func(yield func(replica.Piece, error) bool) {

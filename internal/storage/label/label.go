@@ -3,9 +3,11 @@
 package label
 
 import (
+	"bytes"
 	"encoding/binary"
 	"slices"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
@@ -19,6 +21,35 @@ type Label struct {
 	// K and Members are set for a stripe, whose Names and Size are those of its first parity.
 	K       int      `json:"k,omitempty"`
 	Members []member `json:"members,omitempty"`
+	// Rows is set for a whole copy, unless an earlier release wrote the label.
+	Rows *rows `json:"rows,omitempty"`
+}
+
+// rows is what the manifest says of a piece's bytes, so that no repair copies others. Sum is 0 if nothing vouches for them.
+type rows struct {
+	Box signal.Box `json:"box"`
+	Sum uint64     `json:"sum"`
+}
+
+// append adds their stored form to a label's.
+func (r *rows) append(data []byte) []byte {
+	b := r.Box
+	data = binary.LittleEndian.AppendUint64(data, r.Sum)
+	for _, n := range []int64{int64(b.Stream), int64(b.Streams), b.From, b.To, b.Stride, b.Offset, b.Run} {
+		data = binary.AppendVarint(data, n)
+	}
+	return data
+}
+
+func parseRows(data []byte) (*rows, error) {
+	in, r := bytes.NewReader(data), &rows{}
+	err := binary.Read(in, binary.LittleEndian, &r.Sum)
+	var n [7]int64
+	for i := 0; i < len(n) && err == nil; i++ {
+		n[i], err = binary.ReadVarint(in)
+	}
+	r.Box = signal.Box{Stream: int(n[0]), Streams: int(n[1]), From: n[2], To: n[3], Stride: n[4], Offset: n[5], Run: n[6]}
+	return r, err
 }
 
 // member describes one file of a stripe. Its site is not stored, since the group's place gives that.
@@ -49,6 +80,7 @@ func Of(p replica.Piece, id version.HoldingID) Label {
 	l := Label{head: head{Size: p.Size, Index: int32(id.Index)}}
 	if p.Stripe == nil {
 		l.Names = [...]segment.Name{p.Copies[0].File, p.Copies[1].File}
+		l.Rows = &rows{p.Box, p.Sum}
 		return l
 	}
 	for _, m := range p.Stripe.Members {
@@ -63,6 +95,8 @@ func (l Label) In(g placement.Group) segment.Label {
 	data, _ := binary.Append(nil, binary.LittleEndian, l.head) // its size is fixed
 	if l.K > 0 {
 		data, _ = binary.Append(append(data, byte(l.K)), binary.LittleEndian, l.Members) // and so is each of theirs
+	} else if l.Rows != nil {
+		data = l.Rows.append(append(data, 0))
 	}
 	return segment.Label{Group: g.Whole().String(), Data: string(data)}.With(l.Need)
 }
@@ -70,7 +104,9 @@ func (l Label) In(g placement.Group) segment.Label {
 // Parse decodes a stored label. ok is false if the file has none, and so is in no group.
 func Parse(stored segment.Label) (l Label, ok bool) {
 	n, err := binary.Decode(append([]byte(stored.Data), byte(segment.Undecided)), binary.LittleEndian, &l.head)
-	if err == nil && n < len(stored.Data) {
+	if err == nil && n < len(stored.Data) && stored.Data[n] == 0 {
+		l.Rows, err = parseRows([]byte(stored.Data[n+1:]))
+	} else if err == nil && n < len(stored.Data) {
 		members := []byte(stored.Data[n+1:])
 		l.K, l.Members = int(stored.Data[n]), make([]member, len(members)/binary.Size(member{}))
 		_, err = binary.Decode(members, binary.LittleEndian, l.Members)
@@ -100,6 +136,9 @@ func RoleOf(e segment.Entry) int {
 func (l Label) FileIn(slot int, sources []replica.Copy) replica.Piece {
 	if l.K == 0 {
 		file := replica.Blob(l.Size)
+		if l.Rows != nil {
+			file.Box, file.Sum = l.Rows.Box, l.Rows.Sum
+		}
 		for _, c := range sources {
 			if !slices.Contains(file.Copies, c) {
 				file.Copies = append(file.Copies, c)
@@ -126,4 +165,18 @@ func IsMisnamed(e segment.Entry, slot int) bool {
 // Holding returns the one that keeps the file.
 func (l Label) Holding() version.HoldingID {
 	return version.HoldingID{Owner: l.Names[0].Owner, Index: int(l.Index)}
+}
+
+// Describe returns a labelled file as a piece with no copies. Its Sum is 0 unless the label has one.
+func Describe(e segment.Entry) replica.Piece {
+	l, _ := Parse(e.Label)
+	if l.K == 0 {
+		return l.FileIn(0, nil)
+	}
+	m := l.Members[RoleOf(e)]
+	file := replica.Blob(m.Size)
+	if m.Name == e.Name {
+		file.Sum = m.Sum
+	}
+	return file
 }

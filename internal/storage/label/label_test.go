@@ -25,18 +25,23 @@ func pair() replica.Piece {
 }
 
 func TestALabelOfCopiesKeepsItsStoredForm(t *testing.T) {
-	l := Of(pair(), version.HoldingID{Owner: 7, Index: 3})
+	const head = "0.0-1.1-0 07000000000000000100000000000000000000000000000007000000000000000200000000000000000000000000000004050000000000000300000003"
+	p := pair()
+	p.Sum = 9
+	l := Of(p, version.HoldingID{Owner: 7, Index: 3})
 	l.Need = segment.FurtherAlways
-	stored := l.In(placement.FirstGroup(pair()))
-	if got := stored.Group + " " + hex.EncodeToString([]byte(stored.Data)); got != "0.0-1.1-0 07000000000000000100000000000000000000000000000007000000000000000200000000000000000000000000000004050000000000000300000003" {
+	stored := l.In(placement.FirstGroup(p))
+	if got := stored.Group + " " + hex.EncodeToString([]byte(stored.Data)); got != head+"00"+"0900000000000000"+"0002008814000000" {
 		t.Errorf("it is stored as %s", got)
 	}
-	if read, ok := Parse(stored); !ok || !reflect.DeepEqual(read, l) || read.Holding() != (version.HoldingID{Owner: 7, Index: 3}) {
+	if read, ok := Parse(stored); !ok || !reflect.DeepEqual(read, l) || read.Holding() != (version.HoldingID{Owner: 7, Index: 3}) || stored.IsIncomplete() {
 		t.Errorf("it is read as %+v", read)
 	}
-	stored.Data = stored.Data[:len(stored.Data)-1] // as an earlier release wrote it
-	if read, ok := Parse(stored); !ok || read.Need != segment.Undecided || read.Names != l.Names {
-		t.Errorf("without a need it is read as %+v", read)
+	for bytes, need := range map[int]segment.Need{61: l.Need, 60: segment.Undecided} { // as earlier releases wrote it
+		old := segment.Label{Group: stored.Group, Data: stored.Data[:bytes]}
+		if read, ok := Parse(old); !ok || read.Need != need || read.Names != l.Names || read.Rows != nil || !old.IsIncomplete() || old.Identity() != stored.Identity() {
+			t.Errorf("with %d bytes it is read as %+v", bytes, read)
+		}
 	}
 }
 

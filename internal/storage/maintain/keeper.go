@@ -23,6 +23,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/collect"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/found"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/label"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/repair"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/rewrite"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/safety"
@@ -77,7 +78,7 @@ func (k *Keeper) Run(ctx context.Context, own, janitors Duties) {
 	s.AwaitReaders()
 	var tasks sync.WaitGroup
 	tasks.Go(func() { k.WatchDisks(ctx) })
-	tasks.Go(func() { s.Files.Scrub(ctx, k.Recheck) })
+	tasks.Go(func() { s.Files.Scrub(ctx, label.Describe, k.Recheck) })
 	tasks.Go(func() {
 		k.runAll(ctx, k.everyTick(own), k.everyTick(Duties{"releasing pins": s.ReleasePins, "saving uses": s.SaveUses}), k.Collector.Duties(), k.Repairer.Duties(), k.LostAndFound.Duties())
 	})

@@ -57,7 +57,7 @@ type Room struct {
 	Nodes int `json:"nodes"`
 	// Homes has, by M, the most homes that a stripe can have with no more than M in a rack.
 	Homes [mostParity + 1]int `json:"homes"`
-	// Steady is Homes while any one node is down.
+	// Steady is Homes without one node of a rack that has fewer than M. Such a rack is probably new, or only holds a seat of the catalog.
 	Steady [mostParity + 1]int `json:"steady"`
 	// Racked says that every node names its rack. While some do not, they are probably being named one by one.
 	Racked bool `json:"racked"`
@@ -74,7 +74,7 @@ func RoomOn(r *replica.Roster, nodes []int) Room {
 		homes, needed := 0, 0
 		for _, size := range sizes {
 			homes += min(size, m)
-			if size <= m { // no other node of its rack can stand in
+			if size < m {
 				needed = 1
 			}
 		}
@@ -111,7 +111,7 @@ func (r Room) Holds(c Code) bool { return c.Width() <= r.Homes[c.M] }
 // Parts reports whether stripes of a code are to survive a rack: the racks hold that code, or a narrower one with the same parity.
 func (r Room) Parts(c Code) bool { return r.Holds(c) || !r.cut(c).IsCopies() }
 
-// Best returns the code for a new recording. If it can, it chooses one that needs no particular node.
+// Best returns the code for a new recording. If it can, it chooses one that needs no particular node of a small rack.
 //
 // Invariant: it has the parity that the number of nodes allows, takes no more space than two copies, and is not cramped.
 func (r Room) Best() Code {
@@ -123,18 +123,22 @@ func (r Room) Best() Code {
 	return Code{}
 }
 
-// Cramps reports whether stripes of a code must give way to others: they have too few nodes, or narrower ones with the same parity could lose a rack.
-func (r Room) Cramps(c Code) bool {
-	return c.Width() > r.Nodes || r.Racked && !r.Holds(c) && r.Parts(c)
+// Cramps reports whether stripes of a code must give way to others: they have lost their room, or narrower ones with the same parity could lose a rack.
+func (r Room) Cramps(c Code) bool { return r.hasShrunkFrom(c) || r.Racked && !r.Holds(c) && r.Parts(c) }
+
+// hasShrunkFrom reports whether some homes of a code's stripes must have left, and no others can take their place. Either the nodes are too few,
+// or the code was cut to survive a rack, which in a cluster this small only two copies now can.
+func (r Room) hasShrunkFrom(c Code) bool {
+	return c.Width() > r.Nodes || r.Nodes < LeastNodes && r.Racked && !r.Parts(c) && !slices.Contains(codes, c)
 }
 
 // CrampsAny reports whether that is so of any code that a recording may have.
 func (r Room) CrampsAny() bool { return slices.ContainsFunc(codes, r.Cramps) }
 
 // Weakens reports whether rows would survive fewer nodes in the next code than in the stripes that they have, or no longer a rack,
-// though the nodes in use are enough for those stripes.
+// though no home of those has had to leave.
 func (r Room) Weakens(has, next Code) bool {
-	return !has.IsCopies() && has.Width() <= r.Nodes && (next.M < has.M || r.Holds(has) && !r.Holds(next))
+	return !has.IsCopies() && !r.hasShrunkFrom(has) && (next.M < has.M || r.Holds(has) && !r.Holds(next))
 }
 
 // Widens reports whether stripes are to be given a better code unasked. That is so for those of two pieces,
@@ -150,7 +154,7 @@ func (r Room) Widens(has Code) bool {
 func (r Room) CodeFor(has Code) Code {
 	best, cut := r.Best(), r.cut(has)
 	switch {
-	case has.Width() > r.Nodes:
+	case r.hasShrunkFrom(has):
 		if cut.M > best.M && cut.Width() < r.Nodes {
 			return cut
 		}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 )
 
@@ -42,7 +43,11 @@ func WhereItLies(r *replica.Roster, view View, st *replica.Stripe, holders [][]r
 	turn := xxh3.HashString(SlotsOf(st.Sites()...).String()) % uint64(max(1, len(r.Sites)))
 	all := slices.Concat(r.Sites[turn:], r.Sites[:turn])
 	for _, role := range lacking {
-		free := slices.DeleteFunc(slices.Clone(all), func(site replica.Site) bool { _, taken := roleOn[site.Node]; return taken })
+		isTaken := func(site replica.Site) bool { _, taken := roleOn[site.Node]; return taken }
+		free := slices.DeleteFunc(slices.Clone(all), isTaken)
+		if len(free) == 0 { // the nodes in use are too few, so some homes must be those that it had
+			free = slices.DeleteFunc(st.Sites(), func(site replica.Site) bool { return isTaken(site) || r.Is(site.Node, member.Removed) })
+		}
 		if len(free) == 0 {
 			return Slots{}, false
 		}

@@ -3,6 +3,7 @@ package placement
 import (
 	"fmt"
 	"slices"
+	"strconv"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -143,4 +144,65 @@ func TestStripesAreDrawnAlikeHoweverHighTheSegmentsAreNumbered(t *testing.T) {
 	if dense, sparse := nodesOf(0), nodesOf(1<<14); !slices.EqualFunc(dense, sparse, slices.Equal) {
 		t.Errorf("the stripes went from %v to %v", dense, sparse)
 	}
+}
+
+// inRacksOf returns the room of a cluster whose racks have some sizes.
+func inRacksOf(sizes ...int) Room {
+	var racks []string
+	for rack, size := range sizes {
+		racks = append(racks, slices.Repeat([]string{strconv.Itoa(rack)}, size)...)
+	}
+	r := rosterOf(len(racks), 0)
+	for node, rack := range racks {
+		r.Nodes[node].Rack = rack
+	}
+	return RoomInUse(r)
+}
+
+func TestSmallRacksTakeNoParityFromACode(t *testing.T) {
+	for _, c := range []struct {
+		racks     []int
+		has, want Code
+		unasked   bool
+	}{
+		{racks: []int{8, 1}, want: Code{4, 2}},
+		{racks: []int{14, 2}, want: Code{9, 3}},
+		{racks: []int{4, 4, 1}, want: Code{2, 2}},
+		{racks: []int{6, 2}, want: Code{2, 2}},
+		{racks: []int{8, 1}, has: Code{4, 2}, want: Code{4, 2}},
+		{racks: []int{6, 1}, has: Code{4, 2}, want: Code{4, 2}},
+		{racks: []int{14, 2}, has: Code{9, 3}, want: Code{9, 3}},
+		{racks: []int{14, 3}, has: Code{9, 3}, want: Code{3, 3}, unasked: true},
+		{racks: []int{14, 2}, has: Code{2, 2}, want: Code{2, 3}, unasked: true},
+		{racks: []int{14, 5}, has: Code{2, 3}, want: Code{3, 3}, unasked: true},
+		{racks: []int{6, 1}, has: Code{2, 2}, unasked: true},
+	} {
+		room := inRacksOf(c.racks...)
+		if got := room.CodeFor(c.has); got != c.want || c.unasked != (room.Cramps(c.has) || room.Widens(c.has)) {
+			t.Errorf("%+v: got %s", c, got)
+		}
+	}
+}
+
+func TestNoGrowthLowersWhatARecordingSurvives(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		sizes := rapid.SliceOfN(rapid.IntRange(1, 14), 1, 4).Draw(t, "racks")
+		has := inRacksOf(sizes...).Best()
+		for range rapid.IntRange(1, 12).Draw(t, "added") {
+			if rack := rapid.IntRange(0, len(sizes)).Draw(t, "rack"); rack < len(sizes) {
+				sizes[rack]++
+			} else {
+				sizes = append(sizes, 1)
+			}
+			room := inRacksOf(sizes...)
+			next := room.CodeFor(has)
+			losesRack := !has.IsCopies() && room.Holds(has) && !room.Holds(next)
+			if next.M < max(has.M, room.Best().M-1) || losesRack || room.Cramps(next) || room.Widens(next) {
+				t.Fatalf("in racks of %v, %s becomes %s", sizes, has, next)
+			}
+			if rapid.Bool().Draw(t, "asked") || room.Cramps(has) || room.Widens(has) {
+				has = next
+			}
+		}
+	})
 }

@@ -51,14 +51,12 @@ func (snap *Snapshot) ReadStored(ctx context.Context, pieces []replica.Piece, ds
 	reads.SetLimit(width)
 	for i, p := range pieces {
 		reads.Go(func() error {
-			err := files.FetchRows(ctx, snap.class, snap.locate(at, p), p, dst[i])
+			_, err := files.FetchVerified(ctx, snap.class, snap.locate(at, p), dst[i])
 			if errors.Is(err, replica.ErrNoCopy) && (at.groups.AnyMoved() || len(p.Further) > 0) {
-				err = files.FetchRows(ctx, snap.class, at.groups.Anywhere(p), p, dst[i])
+				_, err = files.FetchVerified(ctx, snap.class, at.groups.Anywhere(p), dst[i])
 			}
 			if errors.Is(err, replica.ErrNoCopy) {
 				return replica.UnavailableRows(snap.Ref(), p, err)
-			} else if err == nil && p.SumOf(dst[i]) != p.Sum {
-				return errs.Corrupt.Errorf("the rows of box %+v of %s don't match their checksum", p.Box, snap.Ref())
 			}
 			return err
 		})

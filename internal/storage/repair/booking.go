@@ -82,6 +82,9 @@ func (rep *Repairer) book(ctx context.Context, sh upkeep.Shard, place placement.
 	if reply, err := rep.askRoom(ctx, site, request); err != nil || reply.Granted {
 		return err == nil, err
 	}
+	if place.InRackOutage(rep.versions.View(rep.files.Roster())) && rep.lookAtLastCopies(ctx) {
+		return false, version.ErrRaced
+	}
 	size, short := rep.sizeOfGroup(ctx, sh, place.Homes, 1+size.Bytes/mostSlices)
 	request.Room = placement.Sum(size.Slices).Room
 	request.Distinct = request.Room < size.Room

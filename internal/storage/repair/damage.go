@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/label"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
@@ -119,7 +120,10 @@ func (rep *Repairer) mendFiles(ctx context.Context, owner uint64, names map[segm
 			if need == segment.FurtherIfRoom && !slices.Contains(homes, c) && rep.files.Local()[c.Segment].Status().Reclaiming {
 				continue // it has given way, or is about to
 			}
-			slog.Warn("a stored file is missing or damaged", "segment", c.Segment, "file", c.File, "signal", o.Holdings[id].Ref)
+			// Reads also ask for a further copy that has yet to be made, and for a file on a segment that it was never on.
+			if err := rep.files.Local()[c.Segment].Check(c.File, p.Size); errors.Is(err, errs.Corrupt) || err != nil && slices.Contains(homes, c) {
+				slog.Warn("a stored file is missing or damaged", "segment", c.Segment, "file", c.File, "signal", o.Holdings[id].Ref, "cause", err)
+			}
 			if !rep.mayAwaitStripes(ctx, groups, p, c) && rep.restore(ctx, c, offered{Label: label.Of(p, id), Sources: upkeep.PlacesOf(located), Further: further}, p.Role) == nil {
 				continue
 			}

@@ -262,9 +262,21 @@ func (rep *Repairer) spread(ctx context.Context, sh upkeep.Shard, from placement
 // stillHeld returns those of some files whose holdings still exist, each with its offer and holding. It has the collector look at the others.
 func (rep *Repairer) stillHeld(ctx context.Context, seg *segment.Segment, entries []segment.Entry, from placement.Place) (files []upkeep.File, offers []offered, holdings []*version.Holding, _ error) {
 	ids := make([]version.HoldingID, len(entries))
+	var unsummed []uint64 // owners whose files an earlier release labelled
 	for i, e := range entries {
 		l, _ := label.Parse(e.Label)
 		ids[i] = l.Holding()
+		if l.K == 0 && l.Rows == nil {
+			unsummed = append(unsummed, e.Name.Owner)
+		}
+	}
+	if len(unsummed) > 0 {
+		if err := rep.collector.CompleteLabels(ctx, upkeep.Union(unsummed)); err != nil {
+			return nil, nil, nil, err
+		}
+		for i, e := range entries {
+			entries[i].Label = cmp.Or(seg.LabelOf(e.Name), e.Label)
+		}
 	}
 	found, err := rep.versions.Holdings(ctx, ids)
 	for i, e := range entries {

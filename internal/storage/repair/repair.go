@@ -94,6 +94,11 @@ func (rep *Repairer) stay(ctx context.Context, sh upkeep.Shard, place placement.
 	if a.Why == placement.NoNode {
 		rep.freeRoom(ctx)
 	}
+	if a.Why == placement.NoRoom {
+		if err := rep.startAgain(ctx, sh, place); err != nil {
+			return failed(err)
+		}
+	}
 	stuck, view := a.Why, rep.versions.View(rep.files.Roster())
 	if rep.makeWay(ctx, sh, place, stuck) {
 		stuck = placement.MakingWay

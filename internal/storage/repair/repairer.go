@@ -36,11 +36,12 @@ type Repairer struct {
 	env       *upkeep.Env
 	collector *collect.Collector
 
-	scheduler scheduler
-	fillers   map[segment.Need]*filler
-	reclaimer reclaimer
-	repeats   repeatCounter
-	searches  searches
+	scheduler  scheduler
+	fillers    map[segment.Need]*filler
+	reclaimer  reclaimer
+	repeats    repeatCounter
+	searches   searches
+	lastCopies lastCopies
 
 	// unmended has the damaged files whose last try failed.
 	unmended *lru.Cache[segment.Name, backoff]
@@ -78,6 +79,7 @@ func (rep *Repairer) Routes(mux *http.ServeMux) {
 	mux.Handle("POST "+makeWayPath, rpc.JSON(rep.makeWayHere))
 	mux.Handle("POST "+reclaimPath, rpc.JSON(rep.reclaimer.askedHere))
 	mux.Handle("POST "+sizePath, rpc.JSON(rep.sizeHere))
+	mux.Handle("POST "+shortfallPath, rpc.JSON(rep.shortfallHere))
 	mux.Handle("POST "+holdersPath, rpc.JSON(rep.holdersHere))
 	mux.Handle("POST "+findPath, rpc.JSON(rep.findHere))
 	mux.Handle("POST "+vouchPath, rpc.JSON(rep.vouchHere))

@@ -1,8 +1,8 @@
 package repair
 
 import (
+	"cmp"
 	"context"
-	"io"
 	"maps"
 	"slices"
 
@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/upkeep"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
 // Each abandoned move leaves files on its target disk, as a stray shard. Strays are deleted when the group's move ends, but they may have
@@ -52,6 +53,33 @@ func (rep *Repairer) dropSurplus(ctx context.Context, sh upkeep.Shard) placement
 		}
 		return placement.Outcome{}
 	})
+}
+
+// startAgain calls off a move that is stuck for room on this segment, if the unfinished copy here has files that both homes have too.
+// It deletes those, so that the next move has their room for the files that lack a copy. It returns ErrRaced if it has done so.
+func (rep *Repairer) startAgain(ctx context.Context, sh upkeep.Shard, place placement.Place) error {
+	here, view := rep.env.Site(sh.Segment), rep.versions.View(rep.files.Roster())
+	if sh.Group.K > 0 || place.Homes.Has(here) || !place.Goal().Has(here) || place.Homes.Any(view.Unfit) || place.Homes.Any(view.Out) {
+		return nil
+	}
+	size, short := rep.sizeOfGroup(ctx, sh, place.Homes, 0)
+	if reply, err := rep.askRoom(ctx, here, roomRequest{Group: sh.Group, Room: size.Room}); err != nil || reply.Granted || !short {
+		return err
+	}
+	for entries := range rep.env.BatchesOf(sh) {
+		files, _, _, err := rep.stillHeld(ctx, rep.files.Local()[sh.Segment], entries, place)
+		if err != nil {
+			return err
+		} else if len(rep.surplus(ctx, sh.Group, place.Homes, place.Homes.Sites(), files, false)) == 0 {
+			continue
+		}
+		place.Next = new(place.Homes)
+		if err := rep.versions.SetPlace(ctx, sh.Group, place); err != nil {
+			return err
+		}
+		return cmp.Or(rep.dropSurplus(ctx, sh).Err, version.ErrRaced) // at once, before the homes choose this site again
+	}
+	return nil
 }
 
 // witnessesOf returns the other sites that have files of a shard's group: the homes, then the future homes, and then the strays.
@@ -116,7 +144,7 @@ func (rep *Repairer) vouchHere(ctx context.Context, r vouchRequest) ([]bool, err
 	has := make([]bool, len(r.Files))
 	for i, l := range r.Files {
 		has[i] = slices.ContainsFunc(l.Names[:], func(name segment.Name) bool {
-			return seg.Has(name, l.Size) && (!r.Reread || replica.Reread(ctx, seg, segment.Background, name, l.Size, io.Discard) == nil)
+			return seg.Has(name, l.Size) && (!r.Reread || replica.ReadsRight(ctx, seg, name, l.FileIn(0, nil)))
 		})
 	}
 	return has, nil

@@ -12,10 +12,14 @@ import (
 )
 
 // keepsWorkingRoom reports whether a group's rebuild must leave free the room that jobs and ingests need.
-// A group with one copy left does so only while its rack is expected back: a whole rack may not fit, and full disks would refuse new recordings.
+// A group with one copy left does so only while its rack is expected back and the last copies are not known to fit:
+// full disks would then refuse new recordings, and some rows would still have one copy.
 func (rep *Repairer) keepsWorkingRoom(ctx context.Context, h placement.Housed) bool {
 	view := rep.versions.View(rep.files.Roster())
-	return h.Place.InRackOutage(view) || h.Place.InOutage(view) && h.MayLoseAnother(view) && rep.showsMargin(ctx, h, view)
+	if h.Place.InRackOutage(view) && !rep.lastCopiesFit() {
+		return true
+	}
+	return h.Place.InOutage(view) && h.MayLoseAnother(view) && rep.showsMargin(ctx, h, view)
 }
 
 // showsMargin reports whether a group could lose another node. If that depends on its further homes, it asks them whether they have all its files.

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"hash/crc32"
 	"slices"
 	"sync"
 
@@ -44,15 +45,18 @@ func (st *Stripe) Solve(dst []byte, role int, shards [][]byte) error {
 	return code.ReconstructSome(shards, wanted)
 }
 
-// encode fills in the parity of a range of every member. It then proves that parity, by decoding as many data roles as
+// encode fills in the parity of a range of every member, and adds it to the CRCs of its roles. It then proves that parity, by decoding as many data roles as
 // can be lost, from a given one on. scratch has room for those.
-func (st *Stripe) encode(shards [][]byte, first int, scratch []byte) error {
+func (st *Stripe) encode(shards [][]byte, crcs []uint32, first int, scratch []byte) error {
 	code, err := st.code()
 	if err != nil {
 		return err
 	}
 	if err := code.Encode(shards); err != nil {
 		return err
+	}
+	for role := st.K; role < len(shards); role++ {
+		crcs[role] = crc32.Update(crcs[role], crc32.IEEETable, shards[role])
 	}
 	again, size := slices.Clone(shards), len(shards[0])
 	for i := range min(st.Parity(), st.K) {

@@ -31,17 +31,19 @@ type reading struct {
 	dst    []byte
 	// recorded is nil unless dst is to have the stored coding. It is locked for each copy, since two pieces may end in one byte.
 	recorded *sync.Mutex
+	witness  *Witness // or nil
 }
 
 // ReadBox fills the parts of dst that some pieces hold with a box's samples, in the plain coding, and returns
 // how many those are. A recording's gaps read as zero. The pieces must be in order of their first samples.
 func (s *Store) ReadBox(ctx context.Context, class segment.Class, ref signal.Ref, coding signal.Coding, pieces []Piece, box signal.Box, dst []byte) (found int64, err error) {
-	return (&reading{s, class, ref, coding, box, dst, nil}).read(ctx, pieces)
+	return (&reading{s, class, ref, coding, box, dst, nil, witnessOf(ctx)}).read(ctx, pieces)
 }
 
 // ReadRecorded is ReadBox for a recording, in its own coding. Each row of dst starts on a byte, and the bits in a gap mean nothing.
+// Such bytes are to be stored again, so it reads each piece whole and tests its Sum.
 func (s *Store) ReadRecorded(ctx context.Context, class segment.Class, ref signal.Ref, coding signal.Coding, pieces []Piece, box signal.Box, dst []byte) (found int64, err error) {
-	return (&reading{s, class, ref, coding, box, dst, new(sync.Mutex)}).read(ctx, pieces)
+	return (&reading{s, class, ref, coding, box, dst, new(sync.Mutex), nil}).read(ctx, pieces)
 }
 
 func (r *reading) read(ctx context.Context, pieces []Piece) (found int64, err error) {
@@ -60,7 +62,7 @@ func (r *reading) read(ctx context.Context, pieces []Piece) (found int64, err er
 		if found += n; n == 0 {
 			continue
 		}
-		if !r.coding.IsPlain() || len(p.Gaps) > 0 || r.coding.Bytes(n) > maxSliver || box.Stride > 0 {
+		if r.recorded != nil || !r.coding.IsPlain() || len(p.Gaps) > 0 || r.coding.Bytes(n) > maxSliver || box.Stride > 0 {
 			whole = append(whole, p)
 		} else {
 			slivers = append(slivers, r.newSliver(ctx, p))
@@ -142,7 +144,7 @@ func (r *reading) readRuns(ctx context.Context, p *Piece, sel selection, fetch f
 	if err := fetch(ctx, r.class, p, sel, in.parts); err != nil {
 		return err
 	}
-	r.decode(in)
+	r.decode(p, in)
 	return nil
 }
 
@@ -173,12 +175,18 @@ func (r *reading) newArrival(sel selection) arrival {
 }
 
 // decode puts the samples that have arrived in their places, if they aren't there already.
-func (r *reading) decode(in arrival) {
+func (r *reading) decode(p *Piece, in arrival) {
 	if in.stored == nil {
+		for i := 0; r.witness != nil && i < len(in.runs); i++ {
+			r.witness.see(p, in.runs[i].bytes.From, r.place(in.runs[i]))
+		}
 		return
 	}
 	rest := in.stored.Bytes
 	for _, run := range in.runs {
+		if r.witness != nil {
+			r.witness.see(p, run.bytes.From, rest[:run.bytes.To-run.bytes.From])
+		}
 		if in.Form != 0 {
 			in.Form.Unpack(signal.As[complex64](r.place(run)), rest, run.skip, in.Piece.Len())
 		} else if r.recorded != nil {

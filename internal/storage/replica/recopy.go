@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -81,17 +82,23 @@ func (s *Store) RecopyAll(ctx context.Context, orders []Recopy) ([]Piece, []erro
 	return made, failures
 }
 
+// recopyHere carries out an order. Only the sums of all of a piece's parts can vouch for one, so whoever orders parts must add those up.
 func (s *Store) recopyHere(ctx context.Context, o Recopy) (made Piece, err error) {
-	err = s.WithCopyBuffer(ctx, o.Part.Size, func(data []byte) error {
-		if err := s.FetchRows(ctx, o.Class, o.From, o.Part, data); err != nil {
+	err = s.WithCopyBuffer(ctx, o.Part.Size, func(data []byte) (err error) {
+		var rows Verified
+		if o.Part.Size == o.From.Size {
+			rows, err = s.FetchVerified(ctx, o.Class, o.From, data)
+		} else {
+			err = s.FetchRows(ctx, o.Class, o.From, o.Part, data)
+			rows.crc = crc32.ChecksumIEEE(data)
+		}
+		if err != nil {
 			return err
 		}
+		o.To.CRC = &rows.crc
 		made, err = s.Write(ctx, o.Class, NewName(o.Owner), o.Part, data, o.To)
 		return err
 	})
-	if err == nil && o.Part.Size == o.From.Size && made.Sum != o.From.Sum {
-		err = errs.Corrupt.Errorf("the rows of box %+v changed as they were copied", o.From.Box)
-	}
 	return made, err
 }
 

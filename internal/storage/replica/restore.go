@@ -2,7 +2,9 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"hash/crc32"
+	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
@@ -30,15 +32,16 @@ func (s *Store) Restore(ctx context.Context, class segment.Class, p Piece, to Co
 	ctx, cancel := seg.Awake(ctx) // a repair has no deadline
 	defer cancel()
 	err = s.WithCopyBuffer(ctx, p.Size, func(data []byte) error {
-		if err := s.FetchSpan(ctx, class, p, segment.Span{To: p.Size}, data); err != nil {
+		right, err := s.FetchVerified(ctx, class, p, data)
+		if errors.Is(err, ErrEveryCopyBad) && p.Stripe == nil && slices.Contains(p.Copies, to) {
+			if whole, ok := s.pieceTogether(ctx, class, p, to, data); ok {
+				right, err = whole, nil
+			}
+		}
+		if err != nil {
 			return err
 		}
-		store := func(data []byte) error { return s.replace(ctx, class, to, &source{feed: ready(data, nil)}) }
-		//guard:restore-member-sum !p.Stripe.Members[p.Role].Has(data)
-		if p.Stripe != nil && !p.IsUnwritten() && !p.Stripe.Members[p.Role].Has(data) {
-			return s.decode(ctx, class, p.Stripe, p.Role, data, store)
-		}
-		return store(data)
+		return s.replace(ctx, class, to, &source{feed: ready(right.data, &right.crc)})
 	})
 	if err != nil && ctx.Err() != nil {
 		return context.Cause(ctx)
@@ -46,9 +49,37 @@ func (s *Store) Restore(ctx context.Context, class segment.Class, p Piece, to Co
 	return err
 }
 
-// Overwrite makes a copy on any node, in place of any file of its name.
+// pieceTogether is for a piece of which some pages are bad in every copy. It takes the other pages from any copy, and then tries the parity of the one here.
+func (s *Store) pieceTogether(ctx context.Context, class segment.Class, p Piece, here Copy, data []byte) (_ Verified, ok bool) {
+	seg := s.segments[here.Segment]
+	if !seg.IsRotten(here.File) {
+		return Verified{}, false
+	}
+	lacks := map[int64]bool{}
+	for at := int64(0); at < p.Size; at += segment.PageSize {
+		left, err := s.fetchCopies(ctx, class, p.Copies, byteRange(p, segment.Span{From: at, To: p.Size}), [][]byte{data[at:]}, detour{})
+		if err == nil {
+			break
+		} else if !errors.Is(err, ErrEveryCopyBad) || len(lacks) == segment.MostRestored(p.Size) {
+			return Verified{}, false
+		}
+		at = (p.Size - totalLen(left)) / segment.PageSize * segment.PageSize
+		lacks[at] = true
+	}
+	if !seg.FillPages(ctx, here.File, data, lacks) {
+		return Verified{}, false
+	}
+	return p.Verify(data)
+}
+
+// PutBack makes a copy of stored rows on any node, in place of any file of its name.
+func (s *Store) PutBack(ctx context.Context, to Copy, right Verified) error {
+	return s.putWhole(ctx, segment.Interactive, to, ready(right.data, &right.crc))
+}
+
+// Overwrite is PutBack for bytes that come from a client.
 func (s *Store) Overwrite(ctx context.Context, to Copy, data []byte) error {
-	return s.putWhole(ctx, segment.Interactive, to, ready(data, new(crc32.ChecksumIEEE(data))))
+	return s.PutBack(ctx, to, Verified{data, crc32.ChecksumIEEE(data)})
 }
 
 // putWhole is put for a copy that can go nowhere else. It replaces any file of that name, since a call that loses its reply is sent again.

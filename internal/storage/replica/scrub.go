@@ -23,13 +23,13 @@ const restsPerRead = 20
 
 // Scrub reads every file again and again until ctx ends, so that rot is found while it can be mended.
 // Each segment reads a file a tick, or fewer on a busy machine, but always enough to go round in a week. After an owner's
-// files on a segment it calls passed, perhaps from several goroutines at once.
-func (s *Store) Scrub(ctx context.Context, passed func(owner uint64)) {
+// files on a segment it calls passed, perhaps from several goroutines at once. describe gives the box and Sum that a file should have.
+func (s *Store) Scrub(ctx context.Context, describe func(segment.Entry) Piece, passed func(owner uint64)) {
 	var segments sync.WaitGroup
 	for _, seg := range s.segments {
 		segments.Go(func() {
 			for sleep.For(ctx, restPaces*s.pace) {
-				s.scrubRound(ctx, seg, passed)
+				s.scrubRound(ctx, seg, describe, passed)
 			}
 		})
 	}
@@ -37,23 +37,37 @@ func (s *Store) Scrub(ctx context.Context, passed func(owner uint64)) {
 }
 
 // scrubRound goes in random order, so that a node that often restarts still gets to every file.
-func (s *Store) scrubRound(ctx context.Context, seg *segment.Segment, passed func(owner uint64)) {
+func (s *Store) scrubRound(ctx context.Context, seg *segment.Segment, describe func(segment.Entry) Piece, passed func(owner uint64)) {
 	owners := seg.Owners()
 	rand.Shuffle(len(owners), func(i, j int) { owners[i], owners[j] = owners[j], owners[i] })
 	share, due, rest := scrubPaces*s.pace/time.Duration(1+seg.Status().Files), monotonic.Now(), s.pace
 	for _, owner := range owners {
-		for name, size := range seg.Files(owner) {
+		files := seg.Entries(owner)
+		rand.Shuffle(len(files), func(i, j int) { files[i], files[j] = files[j], files[i] })
+		for _, e := range files {
 			if due = due.Add(share); !sleep.For(ctx, min(rest, time.Until(due))) {
 				return
 			}
-			if seg.Unlisted(name) { // it has been collected meanwhile, which is no damage
+			if seg.Unlisted(e.Name) { // it has been collected meanwhile, which is no damage
 				continue
 			}
 			began := monotonic.Now()
-			_ = seg.Scrub(ctx, name, size) // the segment reports damage
+			scrubFile(ctx, seg, e, describe(e))
 			rest = max(s.pace, restsPerRead*time.Since(began))
 		}
 		passed(owner)
+	}
+}
+
+// scrubFile scrubs a file, and tests the Sum of p if that has one. The segment reports any damage.
+func scrubFile(ctx context.Context, seg *segment.Segment, e segment.Entry, p Piece) {
+	if p.Sum == 0 || p.Size != e.Size {
+		_ = seg.Scrub(ctx, e.Name, e.Size)
+		return
+	}
+	rows := &rowSummer{piece: p}
+	if seg.ScrubInto(ctx, e.Name, e.Size, rows) == nil && (rows.sum != p.Sum || seg.IsRotten(e.Name)) {
+		judge(ctx, seg, segment.Background, e.Name, p)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/memnet"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
 
 func TestTheScrubberRestsLongerWhenItsReadsAreSlow(t *testing.T) {
@@ -26,7 +27,7 @@ func TestTheScrubberRestsLongerWhenItsReadsAreSlow(t *testing.T) {
 			return nil
 		})
 		began := time.Now()
-		c.stores[0].scrubRound(c.ctx, c.stores[0].segments[home], func(uint64) {})
+		c.stores[0].scrubRound(c.ctx, c.stores[0].segments[home], func(segment.Entry) Piece { return Piece{} }, func(uint64) {})
 		if took := time.Since(began); took < (files-1)*restsPerRead*delay {
 			t.Errorf("a round took only %v", took)
 		}

@@ -2,7 +2,9 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"math/rand/v2"
 	"slices"
@@ -138,11 +140,46 @@ func (s *Store) sealHere(ctx context.Context, o Sealing) (sealReply, error) {
 	for _, m := range st.Members {
 		longest = max(longest, m.Size)
 	}
-	atOnce := int(max(1, s.copyRoom.Size()/longest)) // a node with little memory reads large pieces more than once
-	for first := st.K; first < len(st.Members) && err == nil; first += atOnce {
-		err = s.writeParity(ctx, o, st, first, min(atOnce, len(st.Members)-first), longest)
+	err = s.writeAllParity(ctx, o, st, longest)
+	if errors.Is(err, errs.Corrupt) || errors.Is(err, ErrEveryCopyBad) {
+		var replaced int64
+		if replaced, err = s.replaceBadData(ctx, o, st, err); err == nil {
+			copied += replaced
+			err = s.writeAllParity(ctx, o, st, longest)
+		}
 	}
 	return sealReply{st, copied + int64(st.Parity())*longest, priority.HadJob(ctx, jobPaces*s.pace)}, err
+}
+
+// replaceBadData copies again the pieces whose files on their homes are rotten or wrong, as a link to such a copy is.
+// It returns their bytes, or else the failure if there are none.
+func (s *Store) replaceBadData(ctx context.Context, o Sealing, st *Stripe, failure error) (copied int64, _ error) {
+	for role, p := range o.Pieces {
+		if p.Size == 0 {
+			continue
+		}
+		placed := Piece{Box: p.Box, Size: p.Size, Sum: p.Sum, Copies: []Copy{st.Members[role].Copy}}
+		found, err := s.Survey(InBackground(ctx), []Piece{placed}, ByReread, EveryNode)
+		if err == nil && found[0][0] == Gone {
+			copied += p.Size
+			err = s.peers.Call(ctx, o.Homes[role].Node, restorePath, restoring{o.Class, p, placed.Copies[0]}, nil)
+		}
+		if err != nil {
+			return 0, fmt.Errorf("%w, and they can't be copied again: %s", failure, err.Error())
+		}
+	}
+	if copied == 0 {
+		return 0, failure
+	}
+	return copied, nil
+}
+
+func (s *Store) writeAllParity(ctx context.Context, o Sealing, st *Stripe, size int64) (err error) {
+	atOnce := int(max(1, s.copyRoom.Size()/size)) // a node with little memory reads large pieces more than once
+	for first := st.K; first < len(st.Members) && err == nil; first += atOnce {
+		err = s.writeParity(ctx, o, st, first, min(atOnce, len(st.Members)-first), size)
+	}
+	return err
 }
 
 // writeParity stores so many roles from a first one on, each of some size.
@@ -150,13 +187,14 @@ func (s *Store) writeParity(ctx context.Context, o Sealing, st *Stripe, first, r
 	all, windows := int64(roles)*size, int64(len(st.Members)+st.Parity())*min(size, codeWindow)
 	return s.WithCopyBuffer(ctx, all+windows, func(room []byte) error {
 		parity := slices.Collect(slices.Chunk(room[:all], int(size)))
-		if err := s.makeParity(ctx, o, st, first, parity, room[all:]); err != nil {
+		crcs, err := s.makeParity(ctx, o, st, first, parity, room[all:])
+		if err != nil {
 			return err
 		}
 		var writes errgroup.Group
 		for i, data := range parity {
 			writes.Go(func() (err error) {
-				st.Members[first+i], err = s.putMember(ctx, o, first+i, data)
+				st.Members[first+i], err = s.putMember(ctx, o, first+i, Verified{data, crcs[first+i]})
 				return err
 			})
 		}
@@ -170,7 +208,7 @@ func (s *Store) placeData(ctx context.Context, o Sealing, st *Stripe) (copied in
 	for role, p := range o.Pieces {
 		placing.Go(func() (err error) {
 			if p.Size == 0 {
-				st.Members[role], err = s.putMember(ctx, o, role, []byte{0})
+				st.Members[role], err = s.putMember(ctx, o, role, Verified{[]byte{0}, crc32.ChecksumIEEE([]byte{0})})
 				return err
 			}
 			home := o.Homes[role]
@@ -191,15 +229,16 @@ func (s *Store) placeData(ctx context.Context, o Sealing, st *Stripe) (copied in
 }
 
 // putMember writes a filler or some parity, under a new name.
-func (s *Store) putMember(ctx context.Context, o Sealing, role int, data []byte) (Member, error) {
-	size := int64(len(data))
-	m := Member{Copy: Copy{Site: o.Homes[role], File: NewName(o.Owner)}, Size: size, Sum: Blob(size).SumOf(data)}
-	return m, s.putWhole(ctx, o.Class, m.Copy, ready(data, nil))
+func (s *Store) putMember(ctx context.Context, o Sealing, role int, right Verified) (Member, error) {
+	size := int64(len(right.data))
+	m := Member{Copy: Copy{Site: o.Homes[role], File: NewName(o.Owner)}, Size: size, Sum: Blob(size).SumOf(right.data)}
+	return m, s.putWhole(ctx, o.Class, m.Copy, ready(right.data, &right.crc))
 }
 
-// makeParity fills that of the roles from a first one on, and gives each piece's member its sum.
+// makeParity fills that of the roles from a first one on, and gives each piece's member its sum. It returns the parity's CRCs, by role.
 // room has a window for each member, and a second for each of parity.
-func (s *Store) makeParity(ctx context.Context, o Sealing, st *Stripe, first int, parity [][]byte, room []byte) error {
+func (s *Store) makeParity(ctx context.Context, o Sealing, st *Stripe, first int, parity [][]byte, room []byte) ([]uint32, error) {
+	crcs, stored := make([]uint32, len(st.Members)), make([][]byte, st.K)
 	asRows, asBlob := make([]rowSummer, st.K), make([]rowSummer, st.K)
 	for role, p := range o.Pieces {
 		asRows[role].piece, asBlob[role].piece = p, Blob(p.Size)
@@ -212,31 +251,33 @@ func (s *Store) makeParity(ctx context.Context, o Sealing, st *Stripe, first int
 		}
 		var reads errgroup.Group
 		for role := range st.K {
-			reads.Go(func() error {
-				stored, err := s.fetchShard(ctx, o.Class, st, role, int64(from), shards[role], detour{})
-				if len(stored) > 0 {
-					_, _ = io.MultiWriter(&asRows[role], &asBlob[role]).Write(stored) // it never fails
-				}
+			reads.Go(func() (err error) {
+				stored[role], err = s.fetchShard(ctx, o.Class, st, role, int64(from), shards[role], detour{})
 				return err
 			})
 		}
 		if err := reads.Wait(); err != nil {
-			return fmt.Errorf("reading rows to seal them: %w", err)
+			return nil, fmt.Errorf("reading rows to seal them: %w", err)
 		}
 		for i := range parity {
 			shards[first+i] = parity[i][from:][:size]
 		}
-		if err := st.encode(shards, from/window, room[len(shards)*window:]); err != nil {
-			return err
+		if err := st.encode(shards, crcs, from/window, room[len(shards)*window:]); err != nil {
+			return nil, err
+		}
+		for role, data := range stored { // last, so that a match shows that they were right when they were encoded
+			if len(data) > 0 {
+				_, _ = io.MultiWriter(&asRows[role], &asBlob[role]).Write(data) // it never fails
+			}
 		}
 	}
 	for role, p := range o.Pieces {
 		//guard:seal-source-sum asRows[role].sum != p.Sum
 		if asRows[role].sum != p.Sum {
-			return errs.Corrupt.Errorf("the rows of box %+v on segment %d don't match their checksum, so they are not sealed", p.Box, o.Homes[role].Segment)
+			return nil, errs.Corrupt.Errorf("the rows of box %+v on segment %d don't match their checksum, so they are not sealed", p.Box, o.Homes[role].Segment)
 		} else if p.Size > 0 {
 			st.Members[role].Sum = asBlob[role].sum
 		}
 	}
-	return nil
+	return crcs, nil
 }

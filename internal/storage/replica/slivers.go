@@ -73,6 +73,10 @@ func (r *reading) sharingOf(p *sliver) sharing {
 // readInRounds reads some pieces by a request each, and some slivers by shared ones. The slivers that
 // a round leaves unread are grouped afresh for the next, by their next copies.
 func (r *reading) readInRounds(ctx context.Context, pieces []*Piece, slivers []*sliver) error {
+	fetchWhole := r.fetchThrough
+	if r.recorded != nil {
+		fetchWhole = r.fetchVouched
+	}
 	for ; len(pieces)+len(slivers) > 0; pieces = nil {
 		group, ctx := errgroup.WithContext(ctx)
 		group.SetLimit(readWidth)
@@ -83,7 +87,7 @@ func (r *reading) readInRounds(ctx context.Context, pieces []*Piece, slivers []*
 			group.Go(func() error { return r.readTogether(ctx, with, some) })
 		}
 		for _, p := range pieces {
-			group.Go(func() error { return r.readPiece(ctx, p, r.fetchThrough) })
+			group.Go(func() error { return r.readPiece(ctx, p, fetchWhole) })
 		}
 		for _, p := range slivers {
 			if fetch := r.apart(p); fetch != nil {
@@ -169,7 +173,7 @@ func (r *reading) readTogether(ctx context.Context, with sharing, slivers []*sli
 	for i, p := range slivers {
 		switch arrived -= requests[i].Left; {
 		case arrived >= 0:
-			r.decode(arrivals[i])
+			r.decode(p.Piece, arrivals[i])
 			p.read = true
 		case p.cached != nil && (first.read || errors.Is(err, errs.Conflict) && !p.cached.Waits): // the home is still filling its cache
 			waiting := *p.cached

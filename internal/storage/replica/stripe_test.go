@@ -28,7 +28,7 @@ func encoded(k, m, size int) (*Stripe, [][]byte, error) {
 			shards[role] = append(shards[role], byte(37*role+101*i+i*i*role+1))
 		}
 	}
-	return st, shards, st.encode(shards, 0, make([]byte, m*size))
+	return st, shards, st.encode(shards, make([]uint32, len(shards)), 0, make([]byte, m*size))
 }
 
 // times multiplies in the field, a bit at a time.
@@ -224,7 +224,7 @@ func TestRowsThatFailTheirChecksumAreNotSealed(t *testing.T) {
 }
 
 //proves:decode-sum
-//proves:restore-member-sum
+//proves:verify-sum
 func TestAWrongDecodingIsNeitherServedNorStored(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		c := newCluster(t, 6)

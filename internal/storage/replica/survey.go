@@ -54,8 +54,6 @@ type inspection struct {
 	Class segment.Class `json:"class"` // of any rereading
 	// Pieces each list only their copy on the node asked.
 	Pieces []Piece `json:"pieces"`
-	// Sealed says of each whether it is a member of a stripe.
-	Sealed []bool `json:"sealed"`
 }
 
 type backgroundKey struct{}
@@ -167,7 +165,7 @@ func (s *Store) surveyCopies(ctx context.Context, pieces []Piece, d Depth, ask f
 			}
 			q := questions[c.Node]
 			q.Pieces = append(q.Pieces, Piece{Box: p.Box, Size: p.Size, Sum: p.Sum, Copies: []Copy{c}})
-			q.Sealed, q.answers = append(q.Sealed, p.Stripe != nil), append(q.answers, &found[i][j])
+			q.answers = append(q.answers, &found[i][j])
 		}
 	}
 	var calls sync.WaitGroup
@@ -243,12 +241,7 @@ func (s *Store) inspectHere(ctx context.Context, in inspection) ([]Condition, er
 			}
 		default:
 			group.Go(func() error {
-				sum, err := SumOnDevice(ctx, seg, in.Class, c.File, p)
-				if seen[i] = conditionAfter(seg, err); seen[i] == Sound && sum != p.Sum {
-					if seen[i] = Gone; in.Sealed[i] { // its pages pass their checksums, so nothing else would have it decoded again
-						seg.NoteWrong(c.File)
-					}
-				}
+				seen[i] = judge(ctx, seg, in.Class, c.File, p)
 				return ctx.Err()
 			})
 		}

@@ -94,6 +94,11 @@ func (rw *Rewriter) freeSpares(ctx context.Context, marked *marks) error {
 	})
 }
 
+// FreeSparesNow does one round of the janitor's freeing of spares.
+func (rw *Rewriter) FreeSparesNow(ctx context.Context) error {
+	return rw.freeSpares(ctx, newMarks(rw.versions))
+}
+
 // yieldSpare frees a spare for the sake of a rebuild of its stripes, which would otherwise wait for its room as it waits for them.
 // Stripes that could not lose another node keep it until some disk is short of room.
 //

@@ -101,7 +101,7 @@ func (rw *Rewriter) mendAll(ctx context.Context, v *version.Version, files iter.
 			copied := false
 			for slot := range p.Copies {
 				if chunk.Found[i][slot] == replica.Gone {
-					copied = rw.repairer.MendCopy(ctx, v.Groups, chunk.Listed[i], slot, links[i], false) || copied
+					copied = rw.repairer.MendCopy(ctx, v.Groups, version.AsVouchedFor(v.Ref(), chunk.Listed[i]), slot, links[i], false) || copied
 				}
 			}
 			if mended = mended || copied; !copied && replica.AllGone(chunk.Found[i]) {

@@ -115,8 +115,8 @@ func (m *rowMover) publish(ctx context.Context, w *version.Mover, old *version.V
 	if err != nil {
 		return err
 	}
-	//guard:loss-second-look m.former.stillLack(ctx) => nil
 	showOthers := func() error {
+		//guard:loss-second-look m.former.stillLack(ctx) => nil
 		return cmp.Or(w.KeepsAsSafe(ctx, &old.Record, from), showBase(), m.former.stillLack(ctx))
 	}
 	//guard:reseal-reads-back old.Seal != nil && w.SpareFor(&old.Record) != old.Holding
@@ -203,9 +203,23 @@ func (m *rowMover) move(ctx context.Context, w *version.Mover, old *version.Vers
 	}
 	//guard:move-checksum t.Rows != all.Rows || t.Sum != all.Sum
 	if t := w.Totals(); err == nil && (t.Rows != all.Rows || t.Sum != all.Sum) {
-		return errs.Corrupt.Errorf("the rows of %s changed as they were copied, so they stay where they were", old.Ref())
+		return cmp.Or(m.shunWrong(ctx, w.Groups, pieces, look), errs.Corrupt.Errorf("the rows of %s changed as they were copied, so they stay where they were", old.Ref()))
 	}
 	return err
+}
+
+// shunWrong has every copy of some pieces reread. It returns ErrRaced if that shows one to be bad which seemed sound, since another try will not read it.
+func (m *rowMover) shunWrong(ctx context.Context, groups *placement.Groups, pieces iter.Seq2[replica.Piece, error], look upkeep.Surveyor) (outcome error) {
+	err := look.All(ctx, groups, pieces, replica.ByName, func(chunk upkeep.Surveyed) error {
+		_, found, err := look(ctx, groups, chunk.Listed, replica.ByReread)
+		for i := 0; err == nil && i < len(found); i++ {
+			if slices.Contains(found[i], replica.Gone) && replica.ReadableCopies(found[i]) < replica.ReadableCopies(chunk.Found[i]) {
+				outcome = version.ErrRaced
+			}
+		}
+		return err
+	})
+	return cmp.Or(err, outcome)
 }
 
 // copy has w list some pieces, each with two copies.

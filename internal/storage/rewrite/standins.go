@@ -193,11 +193,12 @@ func (s *standIns) restoreWith(ctx context.Context, listed replica.Piece, read f
 
 // putBack writes a piece on its homes, if data has its checksum. It reports whether it could on any.
 func (s *standIns) putBack(ctx context.Context, listed replica.Piece, data []byte) (restored bool) {
-	if listed.SumOf(data) != listed.Sum {
+	right, ok := listed.Verify(data)
+	if !ok {
 		return false
 	}
 	for _, home := range s.servingHomes(ctx, listed) {
-		restored = s.files.Overwrite(ctx, home, data) == nil || restored
+		restored = s.files.PutBack(ctx, home, right) == nil || restored
 	}
 	return restored
 }

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"iter"
 	"log/slog"
 	"sync/atomic"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/found"
@@ -33,18 +35,22 @@ func (rw *Rewriter) takeUpRows(ctx context.Context, v *version.Version) error {
 	paged.Tail = nil
 	if batches, _ := v.Unbroken(); len(batches) > 0 { // they too are taken up if they can be. Any others are mended one by one, which takes room
 		prefix.Tail = batches[:min(len(batches), catalog.MaxOps/2)]
-		if _, err := rw.takeUpFullest(ctx, &prefix); err != nil {
+		if _, err := rw.takeUpFullest(ctx, &prefix, rw.lostFound.FormsOf(ctx, &v.Record)); err != nil {
 			return err
 		}
 	}
-	if lacks, err := rw.takeUpFullest(ctx, &paged); err != nil || !lacks || !v.Open {
+	if lacks, err := rw.takeUpFullest(ctx, &paged, rw.lostFound.FormsOf(ctx, &v.Record)); err != nil || !lacks || !v.Open {
 		return err
 	}
-	return rw.followSealedBase(ctx, v)
+	if err := rw.followSealedBase(ctx, v); err != nil || rw.lostFound.MissingRows(ctx, found.PagesOf(&paged)) == 0 {
+		return err
+	}
+	_, err := rw.takeUpFullest(ctx, &paged, rw.lostFound.NotedFormsOf(ctx, &v.Record))
+	return err
 }
 
-// takeUpFullest does that for all that v lists, from the manifest that has the most of its rows. It also reports whether v lacks anything.
-func (rw *Rewriter) takeUpFullest(ctx context.Context, v *version.Version) (lacks bool, _ error) {
+// takeUpFullest does that for all that v lists, from the one of some forms that has the most of its rows. It also reports whether v lacks anything.
+func (rw *Rewriter) takeUpFullest(ctx context.Context, v *version.Version, forms iter.Seq2[*found.Source, error]) (lacks bool, _ error) {
 	lostPage, err := rw.versions.LostPage(ctx, v.All(), v.Groups)
 	if err != nil && !errors.Is(err, replica.ErrNoCopy) {
 		return false, err
@@ -58,7 +64,7 @@ func (rw *Rewriter) takeUpFullest(ctx context.Context, v *version.Version) (lack
 	var best *found.Source
 	var lost map[signal.Box]bool
 	least := rw.lostFound.MissingRows(ctx, found.PagesOf(v)) // the other rows are linked back under their own names
-	for src, err := range rw.lostFound.FormsOf(ctx, &v.Record) {
+	for src, err := range forms {
 		if err != nil {
 			return true, err
 		}
@@ -157,7 +163,16 @@ func (rw *Rewriter) replaceWith(ctx context.Context, v *version.Version, src *fo
 		base = &nearest.Record
 	}
 	next := v.Record
-	if err := m.replace(ctx, v, &next, base); err != nil {
+	err = m.replace(ctx, v, &next, base)
+	if errors.Is(err, errs.Unavailable) && len(lost) > 0 && !has.IsCopies() && !m.links && !placement.ByHand(&v.Signal) {
+		// A damaged stripe can't be recoded, so all stay where they lie, and any drain waits for them.
+		m.code, m.links, next = has, true, v.Record
+		if base != nil && base.Code() != has {
+			base = nil
+		}
+		err = m.replace(ctx, v, &next, base)
+	}
+	if err != nil {
 		return err
 	}
 	slog.Info("a recording that was sealed or moved after the backup has taken up its rows from lost+found", "signal", v.Ref())

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
+	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
 )
 
 // block is an alignment that suits direct I/O on ordinary devices.
@@ -21,6 +22,7 @@ type file struct {
 	end      int64 // bytes written
 	direct   bool  // the descriptor's present mode
 	plain    bool  // direct I/O is refused here, or is pointless
+	bypass   bool  // see Bypass
 	inMemory bool
 }
 
@@ -40,7 +42,39 @@ func (f *file) Write(p []byte) (int, error) {
 	return n, err
 }
 
-func (f *file) ReadAt(p []byte, at int64) (int, error) { return f.transfer(f.File.ReadAt, p, at) }
+func (f *file) ReadAt(p []byte, at int64) (int, error) {
+	if f.bypass {
+		return f.readBlocks(p, at)
+	}
+	return f.transfer(f.File.ReadAt, p, at)
+}
+
+func (f *file) Bypass() {
+	f.Uncache()
+	_ = unix.Fadvise(f.fd, 0, 0, unix.FADV_RANDOM) // only advice, for where direct I/O is refused
+	f.bypass = !f.inMemory
+}
+
+// readBlocks reads any range directly, by way of the whole blocks around it.
+func (f *file) readBlocks(p []byte, at int64) (int, error) {
+	skip := int(at % block)
+	size := (skip + len(p) + block - 1) / block * block
+	buffer := memory.Get(size + block)
+	defer buffer.Release()
+	blocks := buffer.Bytes[-uintptr(unsafe.Pointer(unsafe.SliceData(buffer.Bytes)))%block:][:size]
+	n, err := 0, f.setDirect(true)
+	if err == nil {
+		n, err = f.File.ReadAt(blocks, at-int64(skip))
+	}
+	switch {
+	case n >= skip+len(p):
+		return copy(p, blocks[skip:]), nil
+	case errors.Is(err, unix.EINVAL): // it is refused here, or the file has ended within a block
+		f.bypass, f.plain = n > 0, true
+		return f.transfer(f.File.ReadAt, p, at)
+	}
+	return copy(p, blocks[min(skip, n):n]), err
+}
 
 // transfer moves the whole blocks of p directly if it can, and the rest through the cache.
 func (f *file) transfer(op func([]byte, int64) (int, error), p []byte, at int64) (n int, err error) {

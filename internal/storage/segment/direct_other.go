@@ -15,3 +15,5 @@ func (file) Uncache() {}
 func (file) Cached(_, _ int64) bool { return false }
 
 func (file) Cache(...Span) (int64, error) { return 0, nil }
+
+func (file) Bypass() {}

@@ -41,6 +41,8 @@ type File interface {
 	InMemory() bool
 	// Uncache makes later reads come from the device.
 	Uncache()
+	// Bypass makes later reads ask the device for their own sectors alone. The page cache would fail many pages for one bad sector.
+	Bypass()
 	// Cached reports whether the page cache has all the bytes [from, to). If so, later reads go through it.
 	Cached(from, to int64) bool
 	// Cache asks the device for some spans all at once, and returns how many bytes the page cache lacked. Later reads go through it.

@@ -129,7 +129,11 @@ func (s *Segment) loadExtent(ctx context.Context, c Class, r *reader, extent Spa
 		s.reads.begun.Add(1)
 		defer s.reads.ended.Add(1)
 		began := monotonic.Now()
+		if s.flaws.of(r.name) != nil {
+			return errUnreadable
+		}
 		read, err := r.file.Cache(extent)
+		s.flaws.note(r.name, err)
 		if err == nil && read >= leastDirect {
 			s.timeRead(began, read)
 		}

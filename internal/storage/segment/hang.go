@@ -63,7 +63,7 @@ func (s *Segment) Probe() (returned bool) {
 			older.watch(s.marker(), slices.Contains(s.olderDirs(), d))
 		}
 	}
-	if s.trial.overdue(s.names.begun.Load(), s.tryWrite) || s.readsHang() {
+	if s.trial.overdue(s.names.begun.Load()+s.flaws.answers.Load(), s.tryWrite) || s.readsHang() {
 		s.setHung(true)
 		return false
 	}
@@ -88,7 +88,8 @@ func (s *Segment) Probe() (returned bool) {
 
 // readsHang reports whether reads are overdue, and no older directory is left that could be to blame.
 func (s *Segment) readsHang() bool {
-	reading, opening := s.reads.overdue(0), s.opens.overdue(s.reads.ended.Load())
+	failed := s.flaws.answers.Load()
+	reading, opening := s.reads.overdue(failed), s.opens.overdue(s.reads.ended.Load()+failed)
 	if (reading || opening) && s.giveUpBusyOlder() {
 		s.reads.waited, s.opens.waited = 0, 0
 		return false

@@ -28,6 +28,7 @@ const (
 
 // index notes a file that is whole and sound.
 func (s *Segment) index(name Name, size int64) {
+	s.flaws.forget(name)
 	s.clearRotten(name)
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -51,6 +51,24 @@ func (l Label) With(n Need) Label {
 	return l
 }
 
+// remarkAt is where a remark begins: a zero byte just after the need, and whatever follows. It describes the file, and does not identify it.
+const remarkAt = needAt + 1
+
+func (l Label) hasRemark() bool { return len(l.Data) > remarkAt && l.Data[remarkAt] == 0 }
+
+// Identity returns the label without its need or any remark, which each node adds in its own time.
+func (l Label) Identity() Label {
+	if l.hasRemark() {
+		l.Data = l.Data[:remarkAt]
+	}
+	return l.With(Undecided)
+}
+
+// IsIncomplete reports whether the label is a whole copy's, and lacks its need or its remark.
+func (l Label) IsIncomplete() bool {
+	return len(l.Identity().Data) == needAt && (l.Need() == Undecided || !l.hasRemark())
+}
+
 // Piece returns the name by which the file lies in a range of its group. It is the same for both copies, and for all links to them.
 func (l Label) Piece() Name {
 	var key [keySize]byte
@@ -77,12 +95,12 @@ type Digest struct {
 	Files int
 	Bytes int64
 	Room  int64
-	Hash  uint64 // the sum of the hashes of their labels' Data, but for the needs, which each node decides in its own time
+	Hash  uint64 // the sum of the hashes of their labels' identities
 }
 
 // with adds an entry, or with a sign of -1 takes it out.
 func (d Digest) with(e Entry, sign int) Digest {
-	return Digest{d.Files + sign, d.Bytes + int64(sign)*e.Size, d.Room + int64(sign)*e.Room(), d.Hash + uint64(sign)*xxh3.HashString(e.Label.With(Undecided).Data)}
+	return Digest{d.Files + sign, d.Bytes + int64(sign)*e.Size, d.Room + int64(sign)*e.Room(), d.Hash + uint64(sign)*xxh3.HashString(e.Label.Identity().Data)}
 }
 
 // totals sums up the rows of an index.
@@ -120,9 +138,10 @@ func (t *totals) count(e Entry, sign int) {
 		tally(t.unlabelled)
 		return
 	}
-	if len(e.Label.Data) == needAt {
+	if e.Label.IsIncomplete() {
 		tally(t.undecided)
-	} else if further, ok := t.further[e.Label.Need()]; ok {
+	}
+	if further, ok := t.further[e.Label.Need()]; ok {
 		further.add(e, sign)
 	}
 	t.add(e, sign)
@@ -156,7 +175,7 @@ func (s *Segment) SetLabels(labels map[Name]Label) {
 		relabelled := false
 		for name, label := range labels {
 			err = s.change(db, name, func(e *Entry, known bool) bool {
-				relabelled = relabelled || e.Label != Label{} && e.Label.With(Undecided) != label.With(Undecided)
+				relabelled = relabelled || e.Label != Label{} && e.Label.Identity() != label.Identity()
 				e.Label = label
 				return known
 			})
@@ -176,7 +195,7 @@ func (s *Segment) Unlabelled() []uint64 {
 	return fromTotals(s, func() []uint64 { return slices.Collect(maps.Keys(s.totals.unlabelled)) })
 }
 
-// Undecided lists up to n of the owners who have a file in a group whose need is undecided.
+// Undecided lists up to n of the owners who have a file whose label IsIncomplete.
 func (s *Segment) Undecided(n int) []uint64 {
 	return fromTotals(s, func() (owners []uint64) {
 		for owner := range s.totals.undecided {
@@ -289,4 +308,13 @@ func (s *Segment) Files(owner uint64) map[Name]int64 {
 		files[e.Name] = e.Size
 	}
 	return files
+}
+
+// LabelOf returns a file's label, which is zero if it has none.
+func (s *Segment) LabelOf(name Name) Label {
+	label, _ := withIndex(s, func(db *database) (label Label, err error) { // a failure shows in Status
+		err = db.between(name, name, func(e Entry) { label = e.Label })
+		return label, err
+	})
+	return label
 }

@@ -2,9 +2,12 @@ package segment
 
 import (
 	"cmp"
+	"context"
 	"errors"
+	"io"
 	"io/fs"
 	"slices"
+	"syscall"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 )
@@ -31,9 +34,14 @@ func (s *Segment) link(from, to Name) error {
 		return err
 	}
 	err := s.disk.Link(from.String(), to.String())
-	if errors.Is(err, fs.ErrNotExist) {
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
 		return s.readFailed(from, err)
-	} else if err != nil && !errors.Is(err, fs.ErrExist) {
+	case errors.Is(err, syscall.EPERM), errors.Is(err, errors.ErrUnsupported), errors.Is(err, syscall.EMLINK):
+		if err := s.duplicate(from, to); err != nil {
+			return err
+		}
+	case err != nil && !errors.Is(err, fs.ErrExist):
 		return s.writeFailed(err)
 	}
 	size, err := s.dataSize(to.String())
@@ -45,10 +53,45 @@ func (s *Segment) link(from, to Name) error {
 	s.changed[to] = size
 	rotten := s.rotten[from]
 	s.mu.Unlock()
-	if rotten {
+	if s.isWrong(from) {
+		s.NoteWrong(to)
+	} else if rotten {
 		s.noteRotten(to)
 	}
 	return nil
+}
+
+// duplicate stands in for a hard link on a file system that has none. It copies the stored bytes with their checksums, so any damage still shows.
+func (s *Segment) duplicate(from, to Name) error {
+	if _, err := s.disk.Size(to.String()); err == nil {
+		return nil
+	}
+	stored, err := s.disk.Size(from.String())
+	if err != nil {
+		return s.readFailed(from, err)
+	}
+	if err := s.roomFor(Background, stored); err != nil {
+		return err
+	}
+	r, err := s.open(from, stored)
+	if err != nil {
+		return err
+	}
+	defer r.file.Close()
+	draft := s.newDraft()
+	f, err := s.disk.Create(draft, stored)
+	if err != nil {
+		return s.writeFailed(err)
+	}
+	err = s.pour(context.Background(), Job, f, io.NewSectionReader(r.file, 0, stored), stored, func([]byte, int64) {}, func([]byte) {})
+	err = cmp.Or(err, s.writeFailed(errors.Join(f.Sync(), f.Close())))
+	if err == nil {
+		err = s.writeFailed(s.takePath(draft, to.String()))
+	}
+	if err != nil {
+		_ = s.disk.Remove(draft) // else the next mount does
+	}
+	return err
 }
 
 // EntriesOf returns those of all a file's names.

@@ -84,6 +84,11 @@ func (r *reader) restore(page []byte, at int64) (ok bool) {
 // Scrub verifies a whole file on the device, in the background. It rewrites in place whatever
 // was damaged and can be restored, and adds parity to a file of version 1. It gives up if the disk hangs.
 func (s *Segment) Scrub(ctx context.Context, name Name, size int64) error {
+	return s.ScrubInto(ctx, name, size, io.Discard)
+}
+
+// ScrubInto is Scrub, and also sends the data to w. After an error, w may still be written to.
+func (s *Segment) ScrubInto(ctx context.Context, name Name, size int64, w io.Writer) error {
 	if size == 0 { // No checksum could refute that size, so a file that has since been replaced would be cut to fit it.
 		return s.readFailed(name, io.ErrUnexpectedEOF)
 	}
@@ -94,11 +99,11 @@ func (s *Segment) Scrub(ctx context.Context, name Name, size int64) error {
 		}
 		defer r.file.Close()
 		defer r.reread()()
-		return s.scrub(ctx, r)
+		return s.scrub(ctx, r, w)
 	})
 }
 
-func (s *Segment) scrub(ctx context.Context, r *reader) error {
+func (s *Segment) scrub(ctx context.Context, r *reader, w io.Writer) error {
 	size := int64(r.layout)
 	room := memory.Get(r.layout.trailerSize())
 	defer room.Release()
@@ -116,6 +121,9 @@ func (s *Segment) scrub(ctx context.Context, r *reader) error {
 			return err
 		}
 		want.add(data, at)
+		if _, err := w.Write(data); err != nil {
+			return err
+		}
 		for _, page := range r.restored {
 			if page+PageSize > size {
 				continue
@@ -148,6 +156,9 @@ func (s *Segment) scrub(ctx context.Context, r *reader) error {
 			return s.unmended(ctx, r.name, err)
 		}
 	}
+	if r.wary != nil {
+		s.flaws.forget(r.name)
+	}
 	if r.damaged {
 		slog.Warn("mended a damaged file from its own parity and checksums", "segment", s.ID, "file", r.name)
 	}
@@ -171,3 +182,50 @@ func (s *Segment) mendSoon(r *reader) {
 		}()
 	}
 }
+
+// FillPages restores the pages of a file's data that are at some offsets, from the rest of data and the parity that is stored here.
+// So other copies may supply the pages that this one has lost. It reports whether it restored them all.
+func (s *Segment) FillPages(ctx context.Context, name Name, data []byte, lacks map[int64]bool) (ok bool) {
+	own := slices.Clone(data) // a read may outlive the call
+	err := s.unlessHung(func() error {
+		r, err := s.open(name, int64(len(own)))
+		if err != nil {
+			return err
+		}
+		defer r.file.Close()
+		s.turnWary(r)
+		r.file = suppliedFile{r.file, own, lacks}
+		return s.queue.do(ctx, Background, func() error {
+			for at := range lacks {
+				if !r.restore(own[at:min(at+PageSize, int64(len(own)))], at) {
+					return errChecksum
+				}
+			}
+			return nil
+		})
+	})
+	if err == nil {
+		copy(data, own)
+	}
+	return err == nil
+}
+
+// suppliedFile has its data in memory, but for some pages, and its trailer on the disk.
+type suppliedFile struct {
+	File
+	data  []byte
+	lacks map[int64]bool
+}
+
+func (f suppliedFile) ReadAt(p []byte, at int64) (int, error) {
+	switch {
+	case at >= int64(len(f.data)):
+		return f.File.ReadAt(p, at)
+	case f.lacks[at]:
+		return 0, errUnreadable
+	}
+	return copy(p, f.data[at:]), nil
+}
+
+// MostRestored returns how many pages the parity of a file with so many bytes can restore, if they lie apart.
+func MostRestored(size int64) int { return int((size+stripeSize-1)/stripeSize) * parityPages }

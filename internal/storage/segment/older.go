@@ -199,6 +199,10 @@ func (f olderFile) Uncache() {
 	_, _ = f.do(func() (int, error) { f.File.Uncache(); return 0, nil }) // the next read fails too
 }
 
+func (f olderFile) Bypass() {
+	_, _ = f.do(func() (int, error) { f.File.Bypass(); return 0, nil }) // the next read fails too
+}
+
 func (f olderFile) Cached(from, to int64) bool {
 	cached, _ := f.do(func() (int, error) { // the next read fails too
 		if f.File.Cached(from, to) {

@@ -19,6 +19,10 @@ type Span struct{ From, To int64 }
 // has been verified, or restored from parity. The spans must start in rising order.
 // All the bytes before a bad page are sent, so that another copy can go on from there.
 func (s *Segment) Read(ctx context.Context, c Class, name Name, size int64, spans []Span, w io.Writer) error {
+	//guard:read-shuns-wrong s.isWrong(name)
+	if s.isWrong(name) {
+		return errs.Corrupt.Errorf("file %s on segment %d fails its checksum", name, s.ID)
+	}
 	r, err := s.open(name, size)
 	if err != nil {
 		return err
@@ -53,6 +57,8 @@ type reader struct {
 	placed    bool  // it has read from the device, so the next read may need no seek
 	piecemeal bool  // the page cache could not be filled
 	rereading bool
+	// wary is file, once that is known to have a flaw.
+	wary *waryFile
 }
 
 // reread makes later reads come from the device. The function that it returns leaves none of them in the page cache.
@@ -127,22 +133,27 @@ var errChecksum = errors.New("a page does not match its checksum")
 // load reads whole pages, from an offset on, that are sure to be right.
 func (s *Segment) load(ctx context.Context, c Class, r *reader, data []byte, at int64) error {
 	seeks := !r.file.InMemory() && s.Seeks()
-	if seeks && s.loadCached(ctx, c, r, data, at) {
+	if seeks && !s.turnWary(r) && s.loadCached(ctx, c, r, data, at) {
 		return nil
 	}
 	return s.queue.do(ctx, c, func() error {
 		s.reads.begun.Add(1)
 		defer s.reads.ended.Add(1)
-		if size := int64(len(data)); seeks && !r.piecemeal { // or the pages and their checksums would each wait for an extent
+		if size := int64(len(data)); seeks && !r.piecemeal && !s.turnWary(r) { // or the pages and their checksums would each wait for an extent
 			_, err := r.file.Cache(Span{at, at + size}, r.layout.sumsOf(at, size))
+			s.flaws.note(r.name, err)
 			r.piecemeal = err != nil
 		}
-		began := monotonic.Now()
-		err := r.verified(data, at)
-		if !seeks && !r.placed && err == nil && len(data) >= leastDirect {
+		began, err := monotonic.Now(), errUnreadable
+		if !s.turnWary(r) || r.wary.isLocated() {
+			err = r.verified(data, at)
+			s.flaws.note(r.name, err)
+		}
+		if !seeks && !r.placed && r.wary == nil && err == nil && len(data) >= leastDirect {
 			s.timeRead(began, int64(len(data)))
 		}
 		r.placed = true
+		s.turnWary(r)
 		if err != nil && !shortage(err) && r.salvage(data, at) {
 			r.damaged = true
 			return nil

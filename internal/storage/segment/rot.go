@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"log/slog"
 	"strings"
 )
 
@@ -13,6 +14,9 @@ const rottenPrefix = "rotten-"
 
 // ruinedPrefix begins the note that SetRuined leaves.
 const ruinedPrefix = "ruined-"
+
+// wrongPrefix begins the one that NoteWrong leaves.
+const wrongPrefix = "wrong-"
 
 // noteRotten records that a file can't be read, until it is replaced or removed.
 func (s *Segment) noteRotten(name Name) {
@@ -26,8 +30,34 @@ func (s *Segment) noteRotten(name Name) {
 	s.damaged(name)
 }
 
-// NoteWrong has a file count as rotten, though its pages pass their checksums.
-func (s *Segment) NoteWrong(name Name) { s.noteRotten(name) }
+// NoteWrong records that a file has other bytes than it should, though its pages pass their checksums. It counts as rotten, and Read refuses all of it.
+func (s *Segment) NoteWrong(name Name) {
+	if known := s.setWrong(name); !known {
+		slog.Error("a stored file fails its checksum, though its pages pass theirs, so it will be replaced: test this node's memory", "segment", s.ID, "file", name)
+		_ = s.unlessHung(func() error { return touch(sharedDir{s.disk, s}, wrongPrefix+name.String()) }) // as in noteRotten
+	}
+	s.noteRotten(name)
+}
+
+func (s *Segment) setWrong(name Name) (known bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	known, s.wrong[name] = s.wrong[name], true
+	return known
+}
+
+// NoteRight undoes NoteWrong, for a file that has been read whole and has its checksum after all.
+func (s *Segment) NoteRight(name Name) {
+	if s.isWrong(name) {
+		s.clearRotten(name)
+	}
+}
+
+func (s *Segment) isWrong(name Name) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.wrong[name]
+}
 
 // noteDenied is noteRotten for a file that the node's user may not open. It leaves no note, since each mount looks again.
 func (s *Segment) noteDenied(name Name) {
@@ -52,9 +82,13 @@ func (s *Segment) tryOpen(name Name) error {
 // clearRotten undoes noteRotten.
 func (s *Segment) clearRotten(name Name) {
 	s.mu.Lock()
-	known := s.rotten[name]
+	known, wrong := s.rotten[name], s.wrong[name]
 	delete(s.rotten, name)
+	delete(s.wrong, name)
 	s.mu.Unlock()
+	if wrong {
+		_ = s.unlessHung(func() error { return s.disk.Remove(wrongPrefix + name.String()) }) // the next scrub removes a note that stays
+	}
 	if known {
 		s.SetRuined(name, false)
 		_ = s.unlessHung(func() error { return s.disk.Remove(rottenPrefix + name.String()) }) // a note that stays only has the file replaced once more
@@ -86,13 +120,17 @@ func (s *Segment) IsRuined(name Name) bool {
 	return s.ruined[name]
 }
 
-// recallRotten takes up an entry of the directory, if it is a note of either kind.
+// recallRotten takes up an entry of the directory, if it is a note of any kind.
 func (s *Segment) recallRotten(entry string) {
 	var name Name
 	text, ruined := strings.CutPrefix(entry, ruinedPrefix)
 	text, rotten := strings.CutPrefix(text, rottenPrefix)
-	if !rotten && !ruined || name.UnmarshalText([]byte(text)) != nil {
+	text, wrong := strings.CutPrefix(text, wrongPrefix)
+	if !rotten && !ruined && !wrong || name.UnmarshalText([]byte(text)) != nil {
 		return
+	}
+	if wrong {
+		s.setWrong(name)
 	}
 	s.mu.Lock()
 	if s.rotten[name] = true; ruined {

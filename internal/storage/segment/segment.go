@@ -45,6 +45,9 @@ type Segment struct {
 	// readPace and syncPace are for Seeks and SyncsSlowly.
 	readPace, syncPace pace
 	extents            *extents
+	flaws              *flaws
+	// mounts is for Mounts.
+	mounts atomic.Int64
 	// linkChanges is for LinkChanges.
 	linkChanges atomic.Int64
 	// mountPoint is that of the directory at the last mount.
@@ -79,6 +82,7 @@ type Segment struct {
 	changed   map[Name]int64 // what the index has yet to be told: a size, gone or doubted
 	rotten    map[Name]bool
 	ruined    map[Name]bool // some of those; see SetRuined
+	wrong     map[Name]bool // some of those too; see NoteWrong
 	space     space
 	failure   error
 	awake     context.Context // see whileAwake
@@ -106,7 +110,8 @@ func (l ioLock) TryLock() bool {
 // Open mounts a disk, in a time that does not depend on what it holds. A disk that can't be
 // used gives a failed segment, so that the node's other segments work on. damaged must not block.
 func Open(id int, disk Disk, damaged func(Name)) *Segment {
-	s := &Segment{ID: id, disk: disk, damaged: damaged, totals: newTotals(), changed: map[Name]int64{}, rotten: map[Name]bool{}, ruined: map[Name]bool{}, extents: newExtents()}
+	s := &Segment{ID: id, disk: disk, damaged: damaged, totals: newTotals(), changed: map[Name]int64{}, extents: newExtents(), flaws: newFlaws()}
+	s.rotten, s.ruined, s.wrong = map[Name]bool{}, map[Name]bool{}, map[Name]bool{}
 	s.names.ioLock, s.indexing.ioLock, s.renaming = make(ioLock, 1), make(ioLock, 1), make(ioLock, 1)
 	s.deferred.syncing = make(ioLock, 1)
 	s.deferred.lapses.Store(1 + mathrand.Uint64N(1<<62))
@@ -203,6 +208,7 @@ func (s *Segment) examine() (returned bool) {
 	}
 	s.mu.Unlock()
 	if settled := s.settleSoon(); failed && err == nil {
+		s.mounts.Add(1)
 		select {
 		case <-settled:
 		case <-time.After(indexWait):
@@ -213,6 +219,9 @@ func (s *Segment) examine() (returned bool) {
 	}
 	return failed && err == nil
 }
+
+// Mounts counts the times that the disk has been mounted: once when it is opened, and again at each return.
+func (s *Segment) Mounts() int64 { return s.mounts.Load() }
 
 // fail takes the disk out of use until it is mounted again.
 func (s *Segment) fail(err error) error {
@@ -345,6 +354,9 @@ func (s *Segment) Remove(ctx context.Context, name Name) error {
 		return err
 	}
 	s.forget(name)
+	if s.Status().Failure != nil { // it may come back with the disk
+		s.doubt(name)
+	}
 	s.settle()
 	return nil
 }

@@ -3,7 +3,6 @@ package store
 import (
 	"testing"
 
-	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 	"github.com/kestrel-ridge/chirpdb/internal/base/memnet"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
@@ -27,7 +26,6 @@ func TestAnOpenAppendTakesUpTheMovedRowsOfItsPurgedBaseAfterARestore(t *testing.
 		c.acceptLoss(backup)
 		c.found()
 		c.eventually(c.adoptionIsOver)
-		_ = c.stores[0].Mend(c.ctx, c.record("x@2").Ref()) // the read says whether it has worked
-		knownbug.Expect(t, "After a restore with loss, an open append is unreadable if its base was purged and its rows then moved", c.reads("x@2", saved))
+		c.soon(func() error { return c.reads("x@2", saved) })
 	})
 }

@@ -104,7 +104,7 @@ func TestAVersionComesBackFromDamagedCopiesThatWereOnceGivenUp(t *testing.T) {
 		for _, file := range copies {
 			seg, name := c.stores[file.Node].Files.Local()[file.Segment], file.File.As(segment.Unclaimed)
 			c.must(seg.SetAside(c.ctx, file.File))
-			seg.NoteWrong(name)
+			c.refused(errs.Corrupt, seg.Scrub(c.ctx, name, c.pieces("x")[0].Size)) // which notes that it is rotten
 			seg.SetRuined(name, true)
 		}
 		restore()

@@ -101,3 +101,12 @@ func (s *Store) Dissolve(ctx context.Context, held *Holding) error {
 	//guard:dissolve-holding held.Same
 	return s.Commit(ctx, []catalog.Cond{held.Same}, held.Put(), SweepNotice([]uint64{held.ID.Owner}))
 }
+
+// AsVouchedFor returns a file that a holding of some reference lists, without any Sum by which its copies may not be judged.
+// Lost+found takes that from the first copy that it meets, which may be the wrong one.
+func AsVouchedFor(ref signal.Ref, p replica.Piece) replica.Piece {
+	if purpose, _ := PurposeOf(ref); purpose == ForFound {
+		p.Sum = 0
+	}
+	return p
+}

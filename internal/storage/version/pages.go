@@ -60,10 +60,10 @@ func (s *Store) Opener(ctx context.Context, class segment.Class, groups *placeme
 			return page, nil
 		}
 		data := make([]byte, file.Size)
-		err := s.Files.FetchRows(ctx, class, s.InReach(groups, file), file, data)
+		_, err := s.Files.FetchVerified(ctx, class, s.InReach(groups, file), data)
 		if errors.Is(err, replica.ErrNoCopy) {
 			if now, unread := s.Groups(ctx); unread == nil && (len(file.Further) > 0 || now.Moved(placement.FirstGroup(file))) {
-				err = s.Files.FetchRows(ctx, class, now.Anywhere(file), file, data)
+				_, err = s.Files.FetchVerified(ctx, class, now.Anywhere(file), data)
 			}
 		}
 		if err != nil {

@@ -230,6 +230,8 @@ func (f *file) Uncache() {
 	f.cached = nil
 }
 
+func (f *file) Bypass() { f.Uncache() }
+
 func (f *file) Cached(from, to int64) bool {
 	f.disk.mu.Lock()
 	defer f.disk.mu.Unlock()

@@ -1,0 +1,24 @@
+# Racks never lower a code's parity
+
+**Problem.** The code was chosen to survive a rack first, and to survive nodes second. So the first nodes of a new rack took parity from proven recordings (bug 390), or stopped all seals (bug 399).
+
+**Decision.** The number of nodes decides *m*, and the racks only *k*. Racks that can't hold *m*+*m* files are passed over, as one rack is, and status says that the rows would not survive a rack.
+
+| Racks | A new recording | One that has stripes |
+|---|---|---|
+| 8 and 1 | 4+2 by nodes | keeps its code |
+| 14 and 2 | 9+3 by nodes | 9+3 stays. 2+2 becomes 2+3, the only code that gains a node and keeps the rack |
+| 14 and 3 | 3+3 | 9+3 becomes 3+3 |
+| 4, 4 and 1 | 2+2, which does not need the lone node | keeps its code |
+| 6 and 2, with one of the two down | 2+2 by nodes, unproven until a repair has parted it | keeps its code |
+| 6 and 1, after a removal | two copies | 2+2 becomes two copies, as bug 166 requires. 4+2 stays |
+
+| Option | Result |
+|---|---|
+| Judge by each recording's own homes | Not needed. A code says enough: one that is too wide for the nodes, or was cut for racks that no longer hold it, has lost a home. So `Room` stays a function of the roster, with no history. |
+| Choose every code so that it can lose any one node | Tried. It takes racks of 3, 3 and 2 from 4+2 to 3+2, for a tenth more room. It is kept only for racks of fewer than *m* nodes. |
+| Always keep stripes by nodes after a removal | Tried. It failed the test of bug 166. |
+| 2+3 or 1+2 for new recordings beside a small rack | Rejected. They keep both promises, but take 2.5 and 3 times the room, and each node of the small rack would hold half or all of every recording. |
+
+**What is given up.** A first seal by nodes replaces two copies that lay in different racks. It survives more nodes, and no longer the large rack, once its spare has gone.
+A cluster of under eight nodes that has 2+2 in a single rack, and then gains a node in another, gives those recordings two copies.
