@@ -161,7 +161,8 @@ func (rw *Rewriter) movedBase(ctx context.Context, ref signal.Ref) (old, base *v
 }
 
 // formerBase is for an append that has files of its own for all its rows. It returns the kept version that the append continues, if the two are placed alike.
-// No holding links them, so the checksums of their rows must show it. Readers count on moves never merging pieces, so the base must have as many.
+// No holding links them, so the checksums of their rows must show it, and their gaps, which those leave out.
+// Readers count on moves never merging pieces, so the base must have as many.
 // all lists the append's rows, and may go on beyond them.
 func (rw *Rewriter) formerBase(ctx context.Context, v *version.Version, all *manifest.Page, open manifest.Opener) (*version.Version, error) {
 	if v.Ingest == nil || v.Ingest.Base == 0 {
@@ -185,6 +186,12 @@ func (rw *Rewriter) formerBase(ctx context.Context, v *version.Version, all *man
 		}
 		if t := all.Totals(); sum != t.Sum || pieces < t.Pieces {
 			break
+		}
+		own, unread := manifest.GapSum(all, open, base.Samples)
+		its, err := manifest.GapSum(base.All(), rw.env.Opener(ctx, segment.Background, base.Groups), base.Samples)
+		//guard:former-base-gaps own != its => own != its && false
+		if err := cmp.Or(unread, err); err != nil || own != its {
+			return nil, err
 		}
 		return base, nil
 	}

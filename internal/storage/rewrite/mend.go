@@ -39,6 +39,8 @@ func (rw *Rewriter) Mend(ctx context.Context, ref signal.Ref) error {
 		}
 	} else if err := rw.takeUpRows(ctx, v); err != nil {
 		return err
+	} else if err := rw.takeUpSpare(ctx, v); err != nil {
+		return err
 	}
 	_, notes, err := rw.versions.SurveyHomes(ctx, v.Groups, v.Notes, replica.ByName)
 	if err != nil {

@@ -78,16 +78,18 @@ func (rw *Rewriter) AcceptLoss(ctx context.Context, caller api.Caller, text stri
 	return rw.reader.Info(ctx, made.String())
 }
 
-// takeUpBeforeLoss has a version that lacks files take up any that lost+found has, once all of that can be seen.
+// takeUpBeforeLoss has a version that lacks files take up any that lost+found has, once all of that can be seen, or else its spare.
 func (rw *Rewriter) takeUpBeforeLoss(ctx context.Context, v *version.Version) error {
-	if restored, err := rw.env.RestoredEntry(ctx); err != nil || restored.Rev == 0 || rw.env.IsInReach(ctx, v) {
+	if restored, err := rw.env.RestoredEntry(ctx); err != nil {
 		return err
+	} else if restored.Rev == 0 || rw.env.IsInReach(ctx, v) {
+		return rw.takeUpSpare(ctx, v)
 	} else if err := rw.lostFound.AllDisksAnswer(ctx); err != nil {
 		return err
 	} else if err := rw.takeUpRows(ctx, v); errors.Is(err, version.ErrRaced) {
 		return err
 	}
-	return ctx.Err() // the salvage still reads the rows that could not be taken up
+	return cmp.Or(ctx.Err(), rw.takeUpSpare(ctx, v)) // the salvage still reads the rows that could not be taken up
 }
 
 // salvageAll gives w a version's pieces, with a new one for each that has no whole copy.
@@ -132,10 +134,11 @@ func (s *standIns) salvagePiece(ctx context.Context, owner uint64, listed replic
 		}
 		mended = len(holes) == 0 && s.putBack(ctx, listed, data)
 		p := listed.Part(listed.Box.Stream, listed.Box.Stream+listed.Box.Streams)
+		var lost []signal.Gap
 		for _, hole := range holes {
-			p.Gaps = append(p.Gaps, gapsOf(p, hole, s.of.Coding.SampleBits())...)
+			lost = append(lost, gapsOf(p, hole, s.of.Coding.SampleBits())...)
 		}
-		p.Gaps = disjoint(p.Gaps)
+		p.Gaps = signal.WithoutOverlaps(slices.Concat(p.Gaps, signal.MergeGaps(append(lost, unweighed(s.of.Meta, lost)...))), api.MaxBatchGaps)
 		made, err = s.files.Write(ctx, segment.Interactive, replica.NewName(owner), p, data, replica.Target{Within: s.of.OnSegments})
 		return err
 	})
@@ -153,26 +156,12 @@ func gapsOf(p replica.Piece, span segment.Span, bits int64) (gaps []signal.Gap) 
 	return gaps
 }
 
-// disjoint returns the same samples as gaps of one stream each that neither overlap nor touch.
-// Inherited gaps only lower the weights of real samples, and follow the others as they are. So do alternate ones.
-func disjoint(gaps []signal.Gap) (merged []signal.Gap) {
-	var single, unchanged []signal.Gap
+// unweighed returns, for those of some gaps that are in rows of weights, the samples that they leave with none. Those keep their values.
+func unweighed(m signal.Meta, gaps []signal.Gap) (samples []signal.Gap) {
 	for _, g := range gaps {
-		if g.Inherited || g.Alternate {
-			unchanged = append(unchanged, g)
-			continue
-		}
-		for stream := range g.Streams {
-			single = append(single, signal.Gap{Stream: g.Stream + stream, Streams: 1, From: g.From, To: g.To})
+		if channel := g.Stream - m.Streams(); channel >= 0 {
+			samples = append(samples, signal.Gap{Stream: channel * m.NPol, Streams: g.Streams * m.NPol, From: g.From, To: g.To, Inherited: true, Weighed: true})
 		}
 	}
-	slices.SortFunc(single, func(a, b signal.Gap) int { return cmp.Or(a.Stream-b.Stream, cmp.Compare(a.From, b.From)) })
-	for _, g := range single {
-		if last := len(merged) - 1; last >= 0 && merged[last].Stream == g.Stream && g.From <= merged[last].To {
-			merged[last].To = max(merged[last].To, g.To)
-		} else {
-			merged = append(merged, g)
-		}
-	}
-	return append(merged, unchanged...)
+	return samples
 }

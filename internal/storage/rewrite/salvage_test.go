@@ -28,10 +28,10 @@ func TestTheGapsOfLostBytesAreExactlyTheSamplesThatTouchThem(t *testing.T) {
 				if middle > from {
 					gaps = append(gaps, gapsOf(p, segment.Span{From: from, To: middle}, bits)...)
 				}
-				gaps = disjoint(gaps)
+				gaps = signal.MergeGaps(gaps)
 				for i := range int64(streams * samples) {
 					in := func(g signal.Gap) bool {
-						return g.Stream == 1+int(i/samples) && g.From <= first+i%samples && first+i%samples < g.To
+						return g.Stream <= 1+int(i/samples) && 1+int(i/samples) < g.Stream+g.Streams && g.From <= first+i%samples && first+i%samples < g.To
 					}
 					if lost := i*bits < 8*to && (i+1)*bits > 8*from; slices.ContainsFunc(gaps, in) != lost || len(gaps) > streams {
 						t.Fatalf("at %d bits, bytes %d to %d give the gaps %+v", bits, from, to, gaps)

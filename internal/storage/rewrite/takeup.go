@@ -72,6 +72,7 @@ func (rw *Rewriter) takeUpFullest(ctx context.Context, v *version.Version, forms
 		lacking, rows, ok := rw.lackingIn(ctx, src, v)
 		switch {
 		case unread != nil || !ok:
+		case src.Ref() != v.Ref() && (src.Page.Totals().Gapped || v.Root.Gapped): // the checksum leaves out gaps, so another version's may differ
 		case rows == 0 && (v.Seal != nil || !code.IsCopies()):
 			return true, rw.replaceWith(ctx, v, src, nil)
 		case rows < least || rows == least && rows > 0 && best == nil && lostPage != nil: // even if every piece is damaged, only a list of them lets their pages be saved
@@ -82,6 +83,27 @@ func (rw *Rewriter) takeUpFullest(ctx context.Context, v *version.Version, forms
 		return true, early
 	}
 	return true, rw.replaceWith(ctx, v, best, lost)
+}
+
+// takeUpSpare seals a version afresh from its spare, if that is whole and the version's own manifest has lost a page. It then returns ErrRaced.
+// Stand-ins can't mend such a version, since they are found from that manifest.
+func (rw *Rewriter) takeUpSpare(ctx context.Context, v *version.Version) error {
+	if !v.HasSpare() {
+		return nil
+	}
+	lostPage, err := rw.versions.LostPage(ctx, v.All(), v.Groups)
+	if lostPage == nil || err != nil { // the caller meets any failure again
+		return ctx.Err()
+	}
+	spare, err := rw.versions.Holding(ctx, v.Spare)
+	if err != nil {
+		return err
+	}
+	src := &found.Source{Record: v.Record, Page: &manifest.Page{Children: spare.Tree}, Groups: v.Groups}
+	if spare.CutAt > 0 || spare.Totals().Sum != v.Root.Sum || rw.lostFound.MissingRows(ctx, src) > 0 {
+		return ctx.Err()
+	}
+	return rw.replaceWith(ctx, v, src, nil)
 }
 
 // lackingIn returns the pieces of a version that a source can't give, and how many rows they have. ok says that the version may
@@ -175,6 +197,6 @@ func (rw *Rewriter) replaceWith(ctx context.Context, v *version.Version, src *fo
 	if err != nil {
 		return err
 	}
-	slog.Info("a recording that was sealed or moved after the backup has taken up its rows from lost+found", "signal", v.Ref())
+	slog.Info("a recording that had lost its files has taken up its rows from lost+found, or from its spare", "signal", v.Ref())
 	return cmp.Or(rw.markLate(ctx, v.Ref()), version.ErrRaced)
 }
