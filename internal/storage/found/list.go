@@ -314,7 +314,10 @@ func (lf *LostAndFound) closedFormOf(ctx context.Context, open *Source, files ma
 // hasWhole reports whether the catalog already has this very version, or every batch of this open ingest, with all its rows within reach.
 func (lf *LostAndFound) hasWhole(ctx context.Context, src *Source) bool {
 	v, err := lf.versions.Load(ctx, src.Ref())
-	if err != nil || v.Dropped || !v.Created.Equal(src.Created) {
+	if err != nil || !v.Created.Equal(src.Created) {
+		return false
+	}
+	if live, err := lf.versions.IsLive(ctx, &v.Record); err != nil || !live {
 		return false
 	}
 	listed := v.All().All(lf.versions.Opener(ctx, segment.Background, v.Groups))
