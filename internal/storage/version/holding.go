@@ -88,7 +88,7 @@ func standsAlone(h *Holding) bool { return h.Refs == 1 && h.Parent == HoldingID{
 
 // deleteBelongings returns the changes that delete the keys which go with a holding.
 func deleteBelongings(id HoldingID) []catalog.Op {
-	return []catalog.Op{catalog.Delete(id.Key(commonPrefix)), catalog.Delete(id.Key(excessPrefix)), catalog.DeletePrefix(TailOf(id.Owner)), catalog.DeletePrefix(notesOf(id.Owner))}
+	return []catalog.Op{catalog.Delete(id.Key(commonPrefix)), catalog.DeletePrefix(TailOf(id.Owner)), catalog.DeletePrefix(notesOf(id.Owner))}
 }
 
 // free deletes a holding that nothing refers to, and then each ancestor that this leaves so.
@@ -125,6 +125,9 @@ func (s *Store) free(ctx context.Context, e catalog.Entry) error {
 		same, deleted, err := holding.Apply(holding.Graph{h, parent}, holding.Edit{Delete: []HoldingID{id}})
 		if err != nil {
 			return err
+		}
+		if !h.Code.IsCopies() {
+			deleted = append(deleted, catalog.Delete(id.Key(excessPrefix)))
 		}
 		//guard:free-holding-and-parent same
 		err = s.Commit(ctx, append(conds, same...), slices.Concat(ops, deleted, deleteBelongings(id), []catalog.Op{SweepNotice([]uint64{id.Owner})})...)
