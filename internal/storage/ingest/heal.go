@@ -146,7 +146,7 @@ func (in *Ingester) offerHealing(ctx context.Context, caller api.Caller, r api.I
 
 // offerHealingBefore is offerHealing for the kept versions before one, if they have files that no later one shares. A seal or a move may have parted them.
 func (in *Ingester) offerHealingBefore(ctx context.Context, caller api.Caller, latest signal.Ref, v *version.Version, r api.IngestRequest, refusal error) (api.Ingest, error) {
-	s, shared := in.versions, map[version.HoldingID]bool{}
+	s, shared, newest := in.versions, map[version.HoldingID]bool{}, v
 	for ref, err := range s.Before(ctx, v.Ref()) {
 		if err != nil {
 			break
@@ -163,6 +163,9 @@ func (in *Ingester) offerHealingBefore(ctx context.Context, caller api.Caller, l
 		}
 		v = earlier
 		offer, err := in.offerHealingOf(ctx, caller, v, r, refusal, false)
+		if err == nil && newest.AcceptsLossOf(&v.Record) { // the name would still read zeros, though the ingest had succeeded
+			return api.Ingest{}, errs.Exists.Errorf("%s has gaps in place of the lost rows of %s, since their loss was accepted: drop %[1]s, and ingest this again", newest.Ref(), ref)
+		}
 		if offer.Ref = ref; v.Dropped { // which takes no batch
 			offer.Ref = latest
 		}

@@ -14,3 +14,8 @@ func (r *Record) GapPiece(from, to int64) replica.Piece {
 // MostHoles returns how many missing batches may be stored as gaps, among so many saved ones.
 // Clients have up to 256 under way. Far more missing than saved is a wrong batch number.
 func MostHoles(saved int) int { return 512 + 10*saved }
+
+// AcceptsLossOf reports whether a version was made by accepting a loss, and has gaps in place of some samples of an earlier one.
+func (r *Record) AcceptsLossOf(earlier *Record) bool {
+	return r.Ingest.Source == "" && r.Samples == earlier.Samples && r.Checksum != earlier.Checksum
+}
