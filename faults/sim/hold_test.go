@@ -6,12 +6,11 @@ import (
 	"log/slog"
 	"path/filepath"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/kestrel-ridge/chirpdb/bench"
 	"github.com/kestrel-ridge/chirpdb/client"
 	"github.com/kestrel-ridge/chirpdb/faults/history"
-	"github.com/kestrel-ridge/chirpdb/faults/workload"
 	"github.com/kestrel-ridge/chirpdb/internal/base/memnet"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/timeouts"
 )
@@ -19,7 +18,7 @@ import (
 // One version is overdue and one is purged, while each of the reader's nodes in turn is away for longer than its session lasts.
 func TestAHoldOutlastsAnyNode(t *testing.T) {
 	slog.SetDefault(slog.New(slog.DiscardHandler))
-	synctest.Test(t, func(t *testing.T) {
+	memnet.Bubble(t, func(t *testing.T) {
 		must := func(err error) {
 			t.Helper()
 			if err != nil {
@@ -33,18 +32,15 @@ func TestAHoldOutlastsAnyNode(t *testing.T) {
 		defer k.close()
 		s := &stage{cluster: k}
 		must(s.awaitServing())
-		work, err := workload.Start(k.life, workload.Config{Dir: dir, Dial: k.dir.Dial, Seed: 1, Samples: 1 << 12, Timeout: time.Minute}, log)
-		must(err)
-		defer work.Close()
-		script, err := work.Script("script")
-		must(err)
-		overdue, purged := script.Ingest("overdue"), script.Ingest("purged")
 		c, err := client.OpenOver(k.dir.Dial, dir, 2, 3)
 		must(err)
 		defer c.Close()
 
-		info, err := c.Info(k.life, purged.String())
+		first, err := bench.Observation{Name: "overdue", Samples: 1 << 17, DM: 0.01}.Ingest(k.life, c, nil)
 		must(err)
+		info, err := bench.Observation{Name: "purged", Samples: 1 << 17, DM: 0.01}.Ingest(k.life, c, nil)
+		must(err)
+		overdue, purged := first.Ref(), info.Ref()
 		held, releaseOverdue, err := c.Hold(k.life, overdue)
 		must(err)
 		held, releasePurged, err := c.Hold(held, purged)

@@ -271,10 +271,22 @@ func (in *Ingester) replaceable(ctx context.Context, caller api.Caller, latest *
 	}
 	if copies, err := in.versions.LostPage(ctx, v.All(), v.Groups); copies == nil || err != nil {
 		return nil, err
-	} else if !like(latest) {
+	} else if !like(latest) || undoesAmendment(r.Meta.Header, v.Header, latest.Header) {
 		return nil, errs.Conflict.Errorf("%s has been amended, and its lost rows come back as a new version: give the amendment's options too", latest.Ref())
 	}
 	return v, nil
+}
+
+// undoesAmendment reports whether a source's header lacks any change by which a recording's original header became the amended one.
+func undoesAmendment(source, original, amended map[string]string) bool {
+	for _, header := range []map[string]string{original, amended} {
+		for key := range header {
+			if original[key] != amended[key] && source[key] != amended[key] {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // scanned is the samples [base, end) that one ingest stored, after it had skipped some of its source's.
