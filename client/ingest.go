@@ -191,6 +191,12 @@ func (c *Client) Ingest(ctx context.Context, name string, source Source, o Inges
 			}
 			return SignalInfo{}, err
 		}
+		// A version is about to be opened, and is only if no other has been since this reply.
+		if begun.Version == 0 && o.Append && r.FromFile && r.Meta.Start == (Time{}) {
+			if err := c.refuseRepeat(ctx, name, source); err != nil {
+				return SignalInfo{}, err
+			}
+		}
 	}
 	source.spooled.begun(begun)
 	in, err := c.compare(ctx, begun, source, o)

@@ -100,6 +100,22 @@ type Stretch struct {
 	Blank bool `json:"blank,omitempty"`
 }
 
+// ScanList is a page of the scans that a version has of one length. A scan is what one ingest or append added.
+type ScanList struct {
+	signal.Ref
+	// End is when the version ends.
+	End   signal.Time `json:"end,omitzero"`
+	Scans []Scan      `json:"scans"`
+	// Next is the sample from which the next page begins, or 0 on the last.
+	Next int64 `json:"next,omitempty"`
+}
+
+// Scan begins at sample Base of its signal, from which its stretches count.
+type Scan struct {
+	Base   int64     `json:"base"`
+	Stored []Stretch `json:"stored"`
+}
+
 // Again says where a stretch that is sent again belongs.
 type Again struct {
 	Base int64 `json:"base"` // of the Ingest

@@ -8,6 +8,8 @@ import (
 	"io/fs"
 	"math"
 	"os"
+	"path/filepath"
+	"syscall"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
@@ -44,7 +46,7 @@ func pipeInput(name string, file *os.File) *input {
 
 func openInput(path string) (*input, error) {
 	if path == "-" {
-		return pipeInput("standard input", os.Stdin), nil
+		return openStandardInput(), nil
 	}
 	file, err := os.Open(path)
 	if err != nil {
@@ -62,6 +64,29 @@ func openInput(path string) (*input, error) {
 		return pipeInput(path, file), nil
 	}
 	return &input{name: path, file: file, size: info.Size(), modified: info.ModTime().UnixNano()}, nil
+}
+
+// openStandardInput reads a file that is redirected whole as one that is named, so that it is known again.
+func openStandardInput() *input {
+	const name = "standard input"
+	info, err1 := os.Stdin.Stat()
+	at, err2 := os.Stdin.Seek(0, io.SeekCurrent)
+	if err1 != nil || err2 != nil || !info.Mode().IsRegular() || at != 0 {
+		return pipeInput(name, os.Stdin)
+	}
+	return &input{name: name, file: os.Stdin, size: info.Size(), modified: info.ModTime().UnixNano()}
+}
+
+// place returns what tells an input from another of the same size, time and beginning.
+func (in *input) place() (string, error) {
+	if in.file != os.Stdin {
+		return filepath.Abs(in.name)
+	}
+	info, err := in.file.Stat()
+	if err != nil {
+		return "", err
+	}
+	return fmt.Sprint(info.Sys().(*syscall.Stat_t).Ino), nil
 }
 
 // fileError gives a kind to an error from the local file system.

@@ -10,7 +10,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"path/filepath"
 	"slices"
 	"sync"
 
@@ -139,7 +138,7 @@ func (r *Recording) fingerprint() error {
 		if err != nil {
 			return err
 		}
-		path, err := filepath.Abs(in.name)
+		path, err := in.place()
 		if err != nil {
 			return err
 		}

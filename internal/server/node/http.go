@@ -32,6 +32,7 @@ func (s *services) publicRoutes() {
 	s.forUsers("GET /v1/samples", urgently(s.readSamples), boxParameters...)
 	s.forUsers("GET /v1/weights", urgently(s.readWeights), boxParameters...)
 	s.forUsers("GET /v1/gaps", s.listGaps, append([]string{"skip", "apart", "alternate"}, boxParameters...)...)
+	s.forUsers("GET /v1/scans", s.listScans, "name", "samples", "from", "whole")
 	s.forUsers("GET /v1/pulses", s.listPulses, "name", "skip")
 	s.forUsers("GET /v1/hold", s.holdSignal, "name", "held")
 	s.forUsers("POST /v1/undrop", s.once(s.undropSignal), "name", "into")

@@ -79,6 +79,7 @@ var routeAudiences = map[string]struct {
 	"GET /v1/weights":   {readers, "?name=SIGNAL", ""},
 	"GET /v1/pulses":    {readers, "?name=SIGNAL", ""},
 	"GET /v1/gaps":      {readers, "?name=SIGNAL", ""},
+	"GET /v1/scans":     {readers, "?name=SIGNAL", ""},
 	"GET /v1/hold":      {readers, "?name=SIGNAL", ""},
 	"POST /v1/extract":  {readers, "", `{"input":"SIGNAL"}`},
 	"POST /v1/check":    {readers, "?name=SIGNAL", ""},

@@ -52,9 +52,9 @@ var (
 
 // forms has the parameters that are not plain text. A name has one form in every route.
 var forms = map[string]form{
-	"stream": aNumber, "streams": aNumber, "from": aNumber, "to": aNumber, "stride": aNumber, "offset": aNumber, "run": aNumber,
+	"stream": aNumber, "streams": aNumber, "from": aNumber, "samples": aNumber, "to": aNumber, "stride": aNumber, "offset": aNumber, "run": aNumber,
 	"limit": aCount, "skip": aCount, "index": aCount, "segment": aCount, "revision": aCount,
-	"versions": aFlag, "trash": aFlag, "survives": aFlag, "purge": aFlag, "held": aFlag, "apart": aFlag, "alternate": aFlag,
+	"versions": aFlag, "trash": aFlag, "survives": aFlag, "purge": aFlag, "held": aFlag, "apart": aFlag, "alternate": aFlag, "whole": aFlag,
 	"active": aFlag, "accept_loss": aFlag, "again": aFlag, "crc32": aCRC, "line_crc32": aCRC,
 	"through":     numberFrom("the number of a version, from 1", 1),
 	"created":     {"a time as in RFC 3339", func(text string) (any, error) { return time.Parse(time.RFC3339, text) }},

@@ -309,3 +309,11 @@ func (s *services) closeIngest(ctx context.Context, caller api.Caller, r api.Clo
 	}
 	return closed, err
 }
+
+func (s *services) listScans(c *call) (any, error) {
+	snapshot, err := s.peek(c)
+	if err != nil {
+		return nil, err
+	}
+	return snapshot.Scans(c.ctx, c.number("samples", 0), c.number("from", 0), c.flag("whole"))
+}
