@@ -24,6 +24,7 @@ import (
 //	spool_record.go  what is saved with a spool
 //	spool_state.go   its states, and every change of its record
 //	spool_queue.go   the order of one name's scans
+//	spool_ticket.go  their order while the disk takes nothing
 //	spool_send.go    the passes over one spool, and why each ended
 //	spool_pass.go    one pass
 //	replay.go        a pipe that is played again
@@ -31,6 +32,9 @@ import (
 
 // spoolIdle is how long a spool must have gained no part to be taken for forgotten.
 const spoolIdle = time.Hour
+
+// stallPatience is how long a disk that has stalled is waited for, where that blocks no recorder.
+const stallPatience = 30 * time.Second
 
 // notePatience is how long a call that has ended waits for its notes to be taken.
 const notePatience = 10 * time.Second
@@ -62,6 +66,8 @@ type pipeIngest struct {
 	own    *spooled
 	// leftOwn says that the pipe's spool has been unlocked, and is now one of the others.
 	leftOwn bool
+	// stalled says that the spools' disk has been given up on.
+	stalled bool
 	saved   func(Batch)
 	notes   *logsink.Writer
 	told    sync.Map
@@ -125,8 +131,12 @@ func (p Pipe) Ingest(ctx context.Context, name string, o IngestOptions) (SignalI
 	}
 	info, act, err := in.sendOwn(ctx)
 	if errors.Is(err, errOutrun) {
+		end := in.own.Keep
+		if in.own.isWithinOriginal() {
+			end = in.own.Remove
+		}
 		in.own.releaseTwins()
-		_ = in.own.Keep() // its original has the same bytes, and more
+		_ = end() // its source can be played again
 		in.leftOwn = true
 		return in.sendLeft(ctx)
 	}
@@ -182,8 +192,11 @@ func (in *pipeIngest) label() string {
 // sendOwn sends the pipe's own spool, when its turn comes.
 func (in *pipeIngest) sendOwn(ctx context.Context) (SignalInfo, action, error) {
 	own := in.own
+	ticket := in.takeTicket()
+	defer ticket.close()
 	in.findOriginals(ctx)
 	own.Save(own.encode()) // which syncs the record
+	in.awaitTicket(ctx, ticket)
 	for {
 		q := in.newQueue(false)
 		if err := q.clear(ctx); err != nil {
@@ -218,7 +231,7 @@ func (in *pipeIngest) finish(ctx context.Context, s *spooled, info SignalInfo, a
 		for _, t := range s.twins {
 			t.catchUp(ctx, s, math.MaxInt64)
 		}
-		if err := s.Remove(); err != nil {
+		if err := in.remove(s); err != nil {
 			in.Note(fmt.Sprintf("the spool has been stored, but not removed: %v", err))
 		}
 		in.endTwins(s, true, true)
@@ -228,8 +241,8 @@ func (in *pipeIngest) finish(ctx context.Context, s *spooled, info SignalInfo, a
 		failure = errs.Invalid.Errorf("%s is stored, but is not all of the pipe: %s", info.Ref(), s.Refused)
 		s.Trim(s.accounted(0), s.encode())
 	}
-	if !s.Status().Ended && ctx.Err() == nil && s.Begins(ctx) {
-		in.Note(fmt.Sprintf("nothing more is sent, but the pipe is still read into %s: %v", s.Dir(), failure))
+	if !s.Status().Ended && ctx.Err() == nil {
+		in.Note(fmt.Sprintf("nothing more is sent, but the pipe is still read into %s: %v", in.SpoolDir, failure))
 	}
 	if err := s.Drain(ctx); err != nil && ctx.Err() == nil {
 		failure = fmt.Errorf("%w\nThe pipe was not read to its end: %s", failure, err.Error())
@@ -250,6 +263,23 @@ func (in *pipeIngest) finish(ctx context.Context, s *spooled, info SignalInfo, a
 		return fmt.Errorf("%w\n%d bytes of the pipe are kept in %s. %s", failure, kept, s.Dir(), s.remedy(act, failure))
 	}
 	return failure
+}
+
+// remove deletes a spool that is stored. It does not wait long for a disk that has stalled, since the recorder's next scan may wait for this command.
+func (in *pipeIngest) remove(s *spooled) error {
+	var late <-chan time.Time
+	if s.Status().Unwritten > 0 {
+		late = time.After(stallPatience)
+	}
+	removed := make(chan error, 1)
+	go func() { removed <- s.Remove() }()
+	select {
+	case err := <-removed:
+		return err
+	case <-late:
+		in.stalled = true
+		return errs.Unavailable.Errorf("its disk does not answer")
+	}
 }
 
 // remedy says how to send a spool that is kept after some failure.

@@ -48,6 +48,14 @@ func (s *spooled) isRival(t *twin) bool {
 	return t.original && (t.Ref.Version == 0 || s.Ref.Version == 0 || t.Ref == s.Ref)
 }
 
+// isWithinOriginal reports whether a replay that has ended was compared with its original, or with its version, to its last byte.
+func (s *spooled) isWithinOriginal() bool {
+	end := s.Status().End
+	return slices.ContainsFunc(s.twins, func(t *twin) bool {
+		return t.original && !t.differs && t.matched.Load() == end && end > t.Mark.Size && len(t.Lost().Without(t.accounted(0))) == 0
+	})
+}
+
 func (s *spooled) mayDiffer() bool {
 	return slices.ContainsFunc(s.twins, func(t *twin) bool { return t.original && !t.isMatched() })
 }
@@ -70,6 +78,10 @@ func (in *pipeIngest) findOriginals(ctx context.Context) {
 		t.original = earlier.Name == own.Name && earlier.Skip == 0 && resumable && (!took || own.Source == earlier.Source)
 		if t.original {
 			own.Source, took = earlier.Source, true
+		}
+		if t.original && earlier.state() == queued && own.Options.Project == "" && earlier.Options.Project != "" {
+			own.Options.Access = earlier.Options.Access
+			in.Note(fmt.Sprintf("this pipe replays the spool in %s, and so keeps its --project and --public-from", e.dir))
 		}
 		own.twins = append(own.twins, t)
 	}

@@ -266,12 +266,13 @@ func (p *spoolPass) leastSamples() int64 {
 
 // rejoin returns the ingest that the spool has begun, or none if it has yet to begin one. It checks that the version has every batch before the mark.
 func (p *spoolPass) rejoin(ctx context.Context, c *Client, r api.IngestRequest) (api.Ingest, error) {
-	if p == nil || p.Ref.Version == 0 {
+	if p == nil || p.Ref.Version == 0 && p.start == 0 { // one that is compared with a closed version has only a mark
 		return api.Ingest{}, nil
 	}
 	r.Last = new(int64(-1)) // which is never right, so nothing is opened
 	begun, err := call[api.Ingest](ctx, c, brief, post("/v1/ingest", r))
-	if errors.Is(err, errs.NotFound) || errors.Is(err, errs.Exists) || err == nil && begun.Ref != p.Ref { // the cluster's words would advise a drop
+	other := begun.Ref != p.Ref && (p.Ref.Version != 0 || !begun.Closed)
+	if errors.Is(err, errs.NotFound) || errors.Is(err, errs.Exists) || err == nil && other { // the cluster's words would advise a drop
 		return api.Ingest{}, strand("the version of %s that this pipe began can't be resumed: it has been dropped, closed with gaps, or changed since", p.Name)
 	}
 	var end int64
@@ -281,7 +282,7 @@ func (p *spoolPass) rejoin(ctx context.Context, c *Client, r api.IngestRequest) 
 		}
 	}
 	switch {
-	case err != nil || end >= p.start:
+	case err != nil || end >= p.start || p.Ref.Version == 0:
 		return begun, err
 	case begun.Closed:
 		return api.Ingest{}, strand("%s was closed without some of this pipe's samples", p.Ref)

@@ -65,14 +65,17 @@ func readSpools(root, except string) (all []entry) {
 	return all
 }
 
-// others returns the other spools, or none if their disk has stalled. An append does without them only when the recorder would otherwise be blocked.
+// others returns the other spools, or none if their disk has stalled. An append is slower to do without them, since it might overtake one.
 func (in *pipeIngest) others(ctx context.Context) []entry {
+	if in.stalled {
+		return nil
+	}
 	read, own := make(chan []entry, 1), in.own.Dir()
 	if in.leftOwn {
 		own = ""
 	}
 	go func() { read <- readSpools(in.SpoolDir, own) }()
-	for {
+	for began := time.Now(); ; {
 		select {
 		case all := <-read:
 			return all
@@ -80,7 +83,9 @@ func (in *pipeIngest) others(ctx context.Context) []entry {
 			return nil
 		case <-time.After(holeRetry):
 		}
-		if status := in.own.Status(); status.Unwritten > 0 && (status.Full || !in.own.Options.Append) {
+		status := in.own.Status()
+		if status.Unwritten > 0 && (status.Full || !in.own.Options.Append || time.Since(began) > stallPatience) {
+			in.stalled = true
 			return nil
 		}
 	}

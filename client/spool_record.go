@@ -46,7 +46,7 @@ type spoolRecord struct {
 	Near   Ref    `json:"near,omitzero"`
 
 	// The recording is the pipe's bytes from Origin on, which is where Mark and Barren count from.
-	// If the pipe goes on with something else, it ends at Stop, for the reason Broken.
+	// If the pipe goes on with something else, it ends at Stop, for the reason Broken. That is empty if all the rest is lost.
 	Origin int64  `json:"origin,omitempty"`
 	Stop   int64  `json:"stop,omitempty"`
 	Broken string `json:"broken,omitempty"`

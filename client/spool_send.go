@@ -48,6 +48,7 @@ func (in *pipeIngest) send(ctx context.Context, s *spooled, label string) (Signa
 	for {
 		p := &spoolPass{spooled: s, client: in.client, note: in.noteOnce, statesLength: turn.statesLength}
 		info, err := p.run(ctx, label, in.saved)
+		before := turn.last
 		e := turn.judge(ctx, p, err)
 		act := s.apply(e)
 		if e.kind == closedShort {
@@ -55,6 +56,9 @@ func (in *pipeIngest) send(ctx context.Context, s *spooled, label string) (Signa
 		}
 		switch act {
 		case goOn:
+			if e.kind == unsure && before == unsure { // so that a doubt which lasts does not flood the cluster
+				sleep.For(ctx, spoolRetry/5)
+			}
 			continue
 		case waitFor:
 		default:
@@ -87,6 +91,7 @@ func (t *sending) judge(ctx context.Context, p *spoolPass, err error) event {
 	own, status := t.own.Status(), t.Status()
 	e.recording, e.growing = !own.Ended || own.Unwritten > 0, !status.Ended && !status.Full
 	e.waited, e.trimmed = time.Since(t.since), t.isTrimmed()
+	e.nothingFollows = status.Ended && !t.Has().Without(t.Lost()).Touches(intake.Stretch{From: t.Origin + e.at, To: status.End})
 	return e
 }
 
@@ -102,9 +107,8 @@ func (t *sending) classify(ctx context.Context, p *spoolPass, err error) event {
 		e.kind = interrupted
 	case isKnown:
 		return known.event
-	case errors.Is(err, errs.Unavailable) && t.state() == sent && !rejoined, errors.Is(err, errSpoilt) && !rejoined:
-		// A version that lacks batches won't close, and a spool can be read again for one that was spoilt in memory.
-		e.kind, t.rejoined = unsure, true
+	case errors.Is(err, errs.Unavailable) && t.state() == sent && t.isOpen(ctx): // it may lack batches that the spool still has
+		e.kind = unsure
 	case errors.Is(err, errs.Unavailable):
 		e.kind = away
 	case errors.Is(err, errs.Overloaded) && !errors.Is(err, intake.ErrFull):
@@ -115,6 +119,11 @@ func (t *sending) classify(ctx context.Context, p *spoolPass, err error) event {
 		return t.classifyAppend(ctx, p.recording.Meta, e)
 	}
 	return e
+}
+
+func (t *sending) isOpen(ctx context.Context) bool {
+	info, err := t.client.Info(ctx, t.Ref.String())
+	return err == nil && info.Open
 }
 
 // classifyAppend looks at the signal that has refused an append. The refusal is lasting only if it came while nothing changed.

@@ -12,7 +12,7 @@ import (
 // This file has a spool's states, and decides every change of its record. It does no I/O and reads no clock.
 //
 // Invariants, which after asserts:
-//  1. A spool has Samples, or a Mark beyond its Skip, only while it is bound to a version, or waits for a person.
+//  1. Only a spool that is bound to a version becomes sent.
 //  2. A Mark never goes back within one recording, since the bytes before it may be gone.
 //  3. A spool is deleted only when it is stored, and has no rest and no thread that is yet to be.
 
@@ -52,7 +52,9 @@ type event struct {
 	threads []int            // likewise
 	samples int64            // of allSent and closedShort
 	at      int64            // of broke
-	trimmed bool             // of differs: the spool lacks some of its start
+	// nothingFollows, of broke, says that all the later bytes are lost.
+	nothingFollows bool
+	trimmed        bool // of differs: the spool lacks some of its start
 
 	// recording says that the command has a pipe which has yet to end, or bytes that are only in memory. growing says that it is taking more.
 	recording, growing bool
@@ -109,13 +111,12 @@ const (
 // after returns the record that follows an event, and what to do next.
 func (r spoolRecord) after(e event) (spoolRecord, action) {
 	next, act := r.decide(e)
-	unbound := next.Ref.Version == 0 && next.state() != parked
 	switch {
-	case unbound && (next.Samples > 0 || next.Mark.Sample > next.Skip):
-		panic(fmt.Sprintf("after event %d a spool has progress without a version: %s", e.kind, next.encode()))
+	case next.Samples > r.Samples && next.Ref.Version == 0:
+		panic(fmt.Sprintf("after event %d a spool is sent without a version: %s", e.kind, next.encode()))
 	case next.Origin == r.Origin && next.Mark.Sample < r.Mark.Sample && e.kind != differs && act != keepRest:
 		panic(fmt.Sprintf("after event %d a spool's mark goes back from sample %d to %d", e.kind, r.Mark.Sample, next.Mark.Sample))
-	case act == deleteAll && (e.kind != stored || next.Stop > 0 || len(next.threadsLeft()) > 0):
+	case act == deleteAll && (e.kind != stored || next.Broken != "" || len(next.threadsLeft()) > 0):
 		panic(fmt.Sprintf("after event %d a spool that is not all stored would be deleted: %s", e.kind, next.encode()))
 	}
 	return next, act
@@ -150,6 +151,9 @@ func (r spoolRecord) decide(e event) (spoolRecord, action) {
 		r.Skip, r.Source, r.Ref, r.Samples, r.Options.Append = r.Skip+e.samples, e.source, Ref{}, 0, true
 	case broke:
 		r.Stop, r.Broken = r.Origin+e.at, e.cause.Error()
+		if e.nothingFollows {
+			r.Broken = ""
+		}
 	case differs, unproven:
 		r.Source, r.Ref, r.Samples = e.source, Ref{}, 0
 		if e.trimmed || e.kind == unproven {
@@ -189,7 +193,7 @@ func (r spoolRecord) afterStored(e event) (spoolRecord, action) {
 	case len(left) > 0:
 		r.Refused = fmt.Sprintf("it also has the VDIF threads %v", left)
 		r.StoredThreads = union(r.StoredThreads, r.Overrides.Threads)
-	case r.Stop > 0:
+	case r.Broken != "":
 		r.Refused = fmt.Sprintf("from byte %d on it is not the same recording: %s", r.Stop, r.Broken)
 		r.Origin, r.Barren, r.StoredThreads, r.Overrides.Start = r.Stop, nil, nil, ""
 	default:

@@ -47,12 +47,19 @@ func (r recorder) start(cluster string, args ...string) *piped {
 	return r.command(append([]string{"ingest", r.name, "-", "--via", "0", "--cluster", cluster, "--spool", r.spools}, args...)...)
 }
 
-func (r recorder) command(args ...string) *piped {
+func (r recorder) unstarted(args ...string) *piped {
 	p := &piped{t: r.t, Cmd: exec.CommandContext(r.t.Context(), clustertest.Binary(r.t), args...)}
-	pipe, err1 := p.StdinPipe()
-	said, err2 := p.StderrPipe()
-	succeed(r.t, errors.Join(err1, err2, p.Start()))
-	p.pipe, p.err = pipe, bufio.NewReader(said)
+	var err error
+	p.pipe, err = p.StdinPipe()
+	succeed(r.t, err)
+	return p
+}
+
+func (r recorder) command(args ...string) *piped {
+	p := r.unstarted(args...)
+	said, err := p.StderrPipe()
+	succeed(r.t, errors.Join(err, p.Start()))
+	p.err = bufio.NewReader(said)
 	return p
 }
 

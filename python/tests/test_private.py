@@ -7,6 +7,7 @@ import astropy.units as u
 import dask.array
 import numpy as np
 import pytest
+from conftest import BINARY
 from numpy.testing import assert_allclose
 
 import chirpdb
@@ -269,3 +270,15 @@ def test_private_taps_make_a_private_result(db, user, name, noise, project):
     for refused in lambda: outsider[result.ref][...], lambda: outsider.filter(name, taps=taps.ref):
         with pytest.raises(chirpdb.Denied):
             refused()
+
+
+def test_streamed_arrays_are_as_private_as_any(db, user, other_cluster, name, noise, project, monkeypatch):
+    monkeypatch.setenv("CHIRPDB_COMMAND", str(BINARY))
+    header = b"HDR_SIZE 4096\nUTC_START 2020-01-02-03:04:05\nFREQ 1400\nBW 1\nTSAMP 1\nNBIT 32\nNDIM 2\nNPOL 1\n"
+    chunks = [header.ljust(4096, b"\0"), db.ingest(name, noise(64), project=project)[:]]
+    assert db.ingest_stream(f"{name}.copy", chunks).project == OWNER_ONLY
+    assert db.ingest_stream(f"{name}.shown", chunks, project="none").project is None
+    with user("streamer") as outsider:
+        assert outsider.ingest_stream(f"{name}.own", [chunks[0], noise(64)]).project is None
+    with chirpdb.connect(other_cluster.directory) as away, pytest.raises(chirpdb.Invalid, match="another cluster"):
+        away.ingest_stream(f"{name}.away", chunks)

@@ -51,25 +51,26 @@ func (d *dadaReader) placeOfStray(near, least int64) int64 {
 func (d *dadaReader) hiddenHeader(from, to int64) (int64, error) {
 	last := d.files[len(d.files)-1]
 	for _, lost := range last.lostWithin(from, to) {
-		expected, inDoubt := d.expectedHeaders(), true
-		for _, at := range expected {
-			if lost.From < at+int64(len(last.opening)) && at < lost.To {
-				return lost.From, nil
-			}
-			inDoubt = at < lost.From // the length was wrong, so it says nothing
-		}
-		if !inDoubt {
-			continue
-		}
-		next, found, err := d.headerAhead(lost.To, lost.To+maxLostBytes)
-		if err != nil {
-			return -1, err
-		}
-		if found && !d.followsOn(next) {
-			return lost.From, nil
+		hides, err := d.mayHideHeader(lost)
+		if hides || err != nil {
+			return lost.From, err
 		}
 	}
 	return -1, nil
+}
+
+// mayHideHeader judges by the next header, if one comes soon, and otherwise by where a header was to be.
+func (d *dadaReader) mayHideHeader(lost intake.Stretch) (bool, error) {
+	last, expected := d.files[len(d.files)-1], d.expectedHeaders()
+	due := slices.ContainsFunc(expected, func(at int64) bool { return lost.From < at+int64(len(last.opening)) && at < lost.To })
+	if !due && len(expected) > 0 && slices.Max(expected) >= lost.To { // a length that has been passed says nothing
+		return false, nil
+	}
+	next, found, err := d.headerAhead(lost.To, lost.To+maxLostBytes)
+	if found || err != nil {
+		return found && !d.followsOn(next), err
+	}
+	return due && last.size > max(slices.Max(expected), lost.To), nil // or else no sample is at stake
 }
 
 // followsOn reports whether a later file begins just where the last would end, if all the bytes between them were samples.

@@ -200,6 +200,8 @@ type Status struct {
 	End int64
 	// Ended says that nothing more will be taken from the pipe, and Full that the pipe is blocked.
 	Ended, Full bool
+	// OnDisk says that it has a directory, where other processes can see it.
+	OnDisk bool
 	// Unwritten counts the bytes that would be lost if the process ended now.
 	Unwritten int64
 }
@@ -208,7 +210,7 @@ type Status struct {
 func (s *Spool) Status() Status {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return Status{End: s.end, Ended: s.ended != nil, Full: s.full && s.ended == nil, Unwritten: s.unwritten}
+	return Status{End: s.end, Ended: s.ended != nil, Full: s.full && s.ended == nil, OnDisk: s.lock != nil, Unwritten: s.unwritten}
 }
 
 // Has returns the bytes that have been taken, and are neither trimmed nor missing. Some may yet prove damaged.
