@@ -20,7 +20,7 @@ import (
 type Follower struct {
 	catalog *Catalog
 	prefix  string
-	large   bool // as ListOptions.Large
+	large   bool // see FollowLarge
 
 	mu      sync.Mutex
 	entries map[string]Entry
@@ -37,7 +37,7 @@ func (c *Catalog) Follow(ctx context.Context, prefix string) (*Follower, error) 
 	return c.follow(ctx, prefix, false)
 }
 
-// FollowLarge is Follow for a prefix whose values may be large.
+// FollowLarge is Follow for a prefix whose values may be large. It keeps no past changes for Since.
 func (c *Catalog) FollowLarge(ctx context.Context, prefix string) (*Follower, error) {
 	return c.follow(ctx, prefix, true)
 }
@@ -164,7 +164,7 @@ func (f *Follower) Changed() <-chan struct{} {
 
 func (f *Follower) load(ctx context.Context) error {
 	all := Changes{Whole: true}
-	for page, err := range f.catalog.Pages(ctx, f.prefix, ListOptions{Large: f.large}) {
+	for page, err := range f.catalog.Pages(ctx, f.prefix, ListOptions{}) {
 		if err != nil {
 			return err
 		}

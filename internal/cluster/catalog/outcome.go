@@ -132,7 +132,7 @@ func (c *Catalog) KeptOutcome(ctx context.Context) (json.RawMessage, error) {
 	if err := cmp.Or(err, e.Decode(&kept)); err != nil || kept.Parts == "" {
 		return kept.Reply, err
 	}
-	for part, err := range c.All(ctx, kept.Parts, ListOptions{Large: true}) {
+	for part, err := range c.All(ctx, kept.Parts, ListOptions{}) {
 		text, unread := part.Decompress()
 		if err := cmp.Or(err, unread); err != nil {
 			return nil, err

@@ -12,12 +12,11 @@ import (
 	"google.golang.org/grpc"
 )
 
-// pageSize is how many entries All fetches at a time.
-const pageSize = 4096
-
-// A page of large values has about largePageBytes, if they are like those before. It has
-// no more than mostLarge of them, since they may not be, and the first has firstLarge.
-const largePageBytes, firstLarge, mostLarge = 4 << 20, 16, 128
+// A page of a listing has up to pageSize entries, and ends with the one that takes it past PageBytes.
+const (
+	pageSize  = 4096
+	PageBytes = 1 << 20
+)
 
 // ListOptions narrows a listing.
 type ListOptions struct {
@@ -25,11 +24,13 @@ type ListOptions struct {
 	After string
 	// Limit is the most entries to give; 0 means all.
 	Limit int
-	// Descending walks every key under the prefix on the member, so keep such prefixes narrow.
+	// Descending walks every key under the prefix on the member, for each page, so keep such prefixes narrow.
 	Descending bool
 	KeysOnly   bool
-	// Large says that values may be large, so that All sizes its pages by their bytes.
-	Large bool
+	// FirstPage and LaterPages, unless they are 0, are the most entries in those.
+	FirstPage, LaterPages int
+	// Latest reads each page at the latest revision, for a walk that may outlast the catalog's history.
+	Latest bool
 	// Rev reads the catalog as of an earlier call, at most a few minutes old; 0 means ReadsAt.
 	Rev int64
 	// Beside is some other keys, to be read in the same call as each page.
@@ -94,7 +95,18 @@ func (c *Catalog) List(ctx context.Context, prefix string, o ListOptions) ([]Ent
 }
 
 // Page is List, with the keys that o asks for beside the listing.
-func (c *Catalog) Page(ctx context.Context, prefix string, o ListOptions) (Page, error) {
+func (c *Catalog) Page(ctx context.Context, prefix string, o ListOptions) (all Page, _ error) {
+	for page, err := range c.Pages(ctx, prefix, o) {
+		if err != nil {
+			return Page{}, err
+		}
+		all = Page{Entries: append(all.Entries, page.Entries...), Rev: page.Rev, Beside: page.Beside}
+	}
+	return all, nil
+}
+
+// onePage makes one call of a listing.
+func (c *Catalog) onePage(ctx context.Context, prefix string, o ListOptions) (Page, error) {
 	if o.Rev != 0 {
 		ctx = ReadingAt(ctx, o.Rev)
 	}
@@ -102,23 +114,14 @@ func (c *Catalog) Page(ctx context.Context, prefix string, o ListOptions) (Page,
 	req := &pb.RangeRequest{Key: from, RangeEnd: to, Limit: int64(o.Limit), KeysOnly: o.KeysOnly}
 	switch {
 	case o.Descending:
-		// A member loads the whole range to sort it, so ask for keys first and values afterwards.
-		req.SortOrder, req.KeysOnly = pb.RangeRequest_DESCEND, true
+		req.SortOrder = pb.RangeRequest_DESCEND
 		if o.After != "" && (prefix == "" || o.After < string(to)) {
 			req.RangeEnd = []byte(o.After)
 		}
 	case o.After >= string(from):
 		req.Key = []byte(o.After + "\x00")
 	}
-	page, err := c.fetch(ctx, req, o.Beside)
-	if err != nil || req.KeysOnly == o.KeysOnly || len(page.Entries) == 0 {
-		return page, err
-	}
-	values, err := c.fetch(ReadingAt(ctx, page.Rev), &pb.RangeRequest{
-		Key: []byte(page.Entries[len(page.Entries)-1].Key), RangeEnd: []byte(page.Entries[0].Key + "\x00")}, nil)
-	page.Entries = values.Entries
-	slices.Reverse(page.Entries)
-	return page, err
+	return c.fetch(ctx, req, o.Beside)
 }
 
 // All is List in pages, all at one revision. It ends at the first error.
@@ -143,29 +146,26 @@ type Page struct {
 	Rev     int64
 	// Beside has the entries of ListOptions.Beside.
 	Beside []Entry
+
+	more bool // the listing goes on
 }
 
 // Pages is All, a page at a time. It yields at least one, which may be empty, and ends at the first error.
 func (c *Catalog) Pages(ctx context.Context, prefix string, o ListOptions) iter.Seq2[Page, error] {
 	return func(yield func(Page, error) bool) {
-		size := pageSize
-		if o.Large {
-			size = firstLarge
-		}
-		for page, given := o, 0; o.Limit == 0 || given < o.Limit; {
-			if page.Limit = size; o.Limit > 0 {
-				page.Limit = min(size, o.Limit-given)
+		for page, size, given := o, o.FirstPage, 0; o.Limit == 0 || given < o.Limit; size = o.LaterPages {
+			page.Limit = cmp.Or(size, pageSize)
+			if o.Limit > 0 {
+				page.Limit = min(page.Limit, o.Limit-given)
 			}
-			got, err := c.Page(ctx, prefix, page)
-			entries := got.Entries
-			if !yield(got, err) || err != nil || len(entries) < page.Limit {
+			got, err := c.onePage(ctx, prefix, page)
+			if !yield(got, err) || err != nil || !got.more {
 				return
 			}
-			if given += len(entries); o.Large {
-				largest := slices.MaxFunc(entries, func(a, b Entry) int { return len(a.Value) - len(b.Value) })
-				size = min(1+largePageBytes/(1+len(largest.Value)), mostLarge)
+			given, page.After = given+len(got.Entries), got.Entries[len(got.Entries)-1].Key
+			if !o.Latest {
+				page.Rev = got.Rev
 			}
-			page.After, page.Rev = entries[len(entries)-1].Key, got.Rev
 		}
 	}
 }
@@ -180,7 +180,7 @@ func (c *Catalog) fetch(ctx context.Context, req *pb.RangeRequest, beside []stri
 		return Page{}, err
 	}
 	kvs := answers[0].GetResponseRange().GetKvs()
-	page := Page{Entries: make([]Entry, len(kvs)), Rev: rev}
+	page := Page{Entries: make([]Entry, len(kvs)), Rev: rev, more: answers[0].GetResponseRange().GetMore()}
 	for i, kv := range kvs {
 		page.Entries[i] = entry(kv)
 	}

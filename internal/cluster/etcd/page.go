@@ -45,9 +45,42 @@ func readPage(ctx context.Context, s *etcdserver.EtcdServer, r *pb.TxnRequest) (
 	return reply, nil
 }
 
+// readRange ends a page once it has catalog.PageBytes. It finds the keys in the index, and loads few more values than it gives.
 func readRange(ctx context.Context, s *etcdserver.EtcdServer, r *pb.RangeRequest) (*pb.RangeResponse, error) {
-	found, _, err := txn.Range(ctx, s.Logger(), s.KV(), r, false)
-	return found, err
+	const valuesAtOnce = 32
+	if r.Limit == 0 || r.KeysOnly {
+		found, _, err := txn.Range(ctx, s.Logger(), s.KV(), r, false)
+		return found, err
+	}
+	r.KeysOnly = true
+	keys, _, err := txn.Range(ctx, s.Logger(), s.KV(), r, false)
+	if err != nil {
+		return nil, err
+	}
+	view := s.KV().Read(mvcc.ConcurrentReadTxMode, traceutil.TODO())
+	defer view.End()
+	page, bytes := &pb.RangeResponse{More: keys.More}, 0
+	for some := range slices.Chunk(keys.Kvs, valuesAtOnce) {
+		first, last := some[0].Key, some[len(some)-1].Key
+		if r.SortOrder == pb.RangeRequest_DESCEND {
+			first, last = last, first
+		}
+		found, err := view.Range(ctx, first, append(slices.Clip(last), 0), mvcc.RangeOptions{Rev: r.Revision})
+		if err != nil {
+			return nil, err
+		}
+		if r.SortOrder == pb.RangeRequest_DESCEND {
+			slices.Reverse(found.KVs)
+		}
+		for _, kv := range found.KVs {
+			page.Kvs, bytes = append(page.Kvs, kv), bytes+len(kv.Value)
+			if bytes > catalog.PageBytes && len(page.Kvs) < len(keys.Kvs) {
+				page.More = true
+				return page, nil
+			}
+		}
+	}
+	return page, nil
 }
 
 // readHistory answers catalog.History from the key's own revisions. A watch would go through every commit since, to any key.

@@ -28,7 +28,7 @@ func (s *Service) latest(ctx context.Context, ended int, user string) iter.Seq2[
 			return yield(job, err) && err == nil
 		}
 		var rev int64
-		for page, err := range s.Catalog.Pages(ctx, activePrefix, catalog.ListOptions{Large: true}) {
+		for page, err := range s.Catalog.Pages(ctx, activePrefix, catalog.ListOptions{}) {
 			if rev = page.Rev; err != nil {
 				yield(api.Job{}, err)
 				return
@@ -41,7 +41,7 @@ func (s *Service) latest(ctx context.Context, ended int, user string) iter.Seq2[
 			return
 		}
 		loose := map[string]bool{} // a job on its way to the archive is in both places
-		for entry, err := range s.Catalog.All(ctx, endedPrefix, catalog.ListOptions{Descending: true, Rev: rev, Limit: ended, Large: true}) {
+		for entry, err := range s.Catalog.All(ctx, endedPrefix, catalog.ListOptions{Descending: true, Rev: rev, Limit: ended}) {
 			if loose[entry.Key] = true; !pass(entry, err) {
 				return
 			}

@@ -99,7 +99,7 @@ func TestOnlyOneLargeListingIsHeldAtATime(t *testing.T) {
 		if all, err := s.List(t.Context(), api.JobFilter{Active: true}); err != nil || len(all) != jobs {
 			t.Errorf("%d jobs were listed: %v", len(all), err)
 		}
-		for page, err := range s.Catalog.Pages(t.Context(), activePrefix, catalog.ListOptions{Large: true}) {
+		for page, err := range s.Catalog.Pages(t.Context(), activePrefix, catalog.ListOptions{}) {
 			if err != nil || len(page.Entries) > 16 {
 				t.Errorf("a page has %d large records: %v", len(page.Entries), err)
 			}

@@ -88,14 +88,15 @@ func (s *Service) archiveOld(ctx context.Context, expired string) error {
 // archiveBatch deals with some of the ended jobs whose keys in the catalog sort before some text, and reports whether there were any.
 func (s *Service) archiveBatch(ctx context.Context, before, expired string) (found bool, err error) {
 	const most = 256
-	ended, _, err := s.Catalog.List(ctx, endedPrefix, catalog.ListOptions{Limit: most})
 	var kept []api.Job
 	var conds []catalog.Cond
 	var ops []catalog.Op
 	size := 0
-	for _, entry := range ended {
+	for entry, err := range s.Catalog.All(ctx, endedPrefix, catalog.ListOptions{Limit: most, FirstPage: 1}) { // most often the first is not due
 		var job api.Job
-		if entry.Key >= before || size >= archive.BatchBytes {
+		if err != nil {
+			return false, err
+		} else if entry.Key >= before || size >= archive.BatchBytes {
 			break
 		} else if err := entry.Decode(&job); err != nil {
 			return false, err
@@ -107,7 +108,7 @@ func (s *Service) archiveBatch(ctx context.Context, before, expired string) (fou
 		ops = append(ops, catalog.Delete(entry.Key), catalog.Delete(submitKey(job.User, job.Request.Key)))
 	}
 	if len(ops) == 0 {
-		return false, err
+		return false, nil
 	}
 	if err = s.archive().Add(ctx, kept); err == nil {
 		_, err = s.Catalog.Commit(ctx, conds, ops...)

@@ -117,7 +117,7 @@ func (s *Service) active(ctx context.Context, id string) (*record, error) {
 // allActive yields every unfinished job, oldest first. It ends at the first error.
 func (s *Service) allActive(ctx context.Context) iter.Seq2[*record, error] {
 	return func(yield func(*record, error) bool) {
-		for entry, err := range s.Catalog.All(ctx, activePrefix, catalog.ListOptions{Large: true}) {
+		for entry, err := range s.Catalog.All(ctx, activePrefix, catalog.ListOptions{}) {
 			r, undecoded := decodeRecord(entry)
 			if err = cmp.Or(err, undecoded); !yield(r, err) || err != nil {
 				return

@@ -92,7 +92,7 @@ func (s *Store) AllKept(ctx context.Context) iter.Seq2[signal.Ref, error] {
 func (s *Store) RefsUnder(ctx context.Context, prefixes ...string) iter.Seq2[signal.Ref, error] {
 	return func(yield func(signal.Ref, error) bool) {
 		for _, prefix := range prefixes {
-			for e, err := range s.Walk(ctx, prefix, maxPage, maxPage) {
+			for e, err := range s.Catalog.All(ctx, prefix, catalog.ListOptions{KeysOnly: true, Latest: true}) {
 				if !yield(RefIn(e.Key), err) || err != nil {
 					return
 				}

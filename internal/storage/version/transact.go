@@ -94,23 +94,7 @@ func UntilSettled(ctx context.Context, try func() error) error {
 // pages of another. Unlike catalog.All it reads each at the latest revision,
 // since a walk may outlast the catalog's history.
 func (s *Store) Walk(ctx context.Context, prefix string, first, later int) iter.Seq2[catalog.Entry, error] {
-	return func(yield func(catalog.Entry, error) bool) {
-		for page := (catalog.ListOptions{Limit: first}); ; page.Limit = later {
-			entries, _, err := s.Catalog.List(ctx, prefix, page)
-			if err != nil {
-				yield(catalog.Entry{}, err)
-				return
-			}
-			for _, e := range entries {
-				if page.After = e.Key; !yield(e, nil) {
-					return
-				}
-			}
-			if len(entries) < page.Limit {
-				return
-			}
-		}
-	}
+	return s.Catalog.All(ctx, prefix, catalog.ListOptions{FirstPage: first, LaterPages: later, Latest: true})
 }
 
 // EachKey calls do, several at a time, for the keys under a prefix that sort before

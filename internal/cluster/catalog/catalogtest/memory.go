@@ -152,13 +152,15 @@ func (m *Memory) read(r *pb.RangeRequest) *pb.RangeResponse {
 	if r.SortOrder == pb.RangeRequest_DESCEND {
 		slices.Reverse(found)
 	}
-	if r.Limit > 0 {
-		found = found[:min(len(found), int(r.Limit))]
-	}
+	bytes := 0
 	for i, kv := range found {
+		if r.Limit > 0 && (int64(i) == r.Limit || bytes > catalog.PageBytes) {
+			return &pb.RangeResponse{Kvs: found[:i], More: true}
+		}
 		if r.KeysOnly {
 			found[i] = &mvccpb.KeyValue{Key: kv.Key, ModRevision: kv.ModRevision, Lease: kv.Lease}
 		}
+		bytes += len(found[i].Value)
 	}
 	return &pb.RangeResponse{Kvs: found}
 }

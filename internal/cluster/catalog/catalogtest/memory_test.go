@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/memnet"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 )
 
@@ -105,4 +106,38 @@ func TestMemoryAnswersAsEtcdDoes(t *testing.T) {
 			t.Fatalf("answer %d is %q, and etcd's is %q", i, got[i], want[i])
 		}
 	}
+}
+
+func TestNoPageOfAListingHasMuchMoreThanItsBytesWhateverItsRecords(t *testing.T) {
+	const records, long = 90, 200 << 10
+	check := func(t *testing.T) {
+		c, ctx := New(t), t.Context()
+		var want []string
+		for i := range records { // the short ones come first, and give no warning
+			want = append(want, fmt.Sprintf("k/%02d", i))
+			if _, err := c.Commit(ctx, nil, catalog.Put(want[i], make([]byte, long*(i/70)))); err != nil {
+				t.Fatal(err)
+			}
+		}
+		for _, o := range []catalog.ListOptions{{}, {Latest: true, FirstPage: 3}, {Descending: true}} {
+			var got []string
+			for page, err := range c.Pages(ctx, "k/", o) {
+				bytes := 0
+				for _, e := range page.Entries {
+					got, bytes = append(got, e.Key), bytes+len(e.Value)
+				}
+				if err != nil || bytes > catalog.PageBytes+long {
+					t.Fatalf("%+v: a page has %d bytes (%v)", o, bytes, err)
+				}
+			}
+			if o.Descending {
+				slices.Reverse(got)
+			}
+			if all, _, err := c.List(ctx, "k/", o); err != nil || len(all) != records || !slices.Equal(got, want) {
+				t.Errorf("%+v: the pages have %v, and the list has %d (%v)", o, got, len(all), err)
+			}
+		}
+	}
+	t.Run("etcd", check)
+	t.Run("in memory", func(t *testing.T) { memnet.Test(t, check) })
 }
