@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/kestrel-ridge/chirpdb/internal/server/clustertest"
@@ -51,5 +52,15 @@ func checkOldCopyExcludesAReplacedMachine(t *testing.T, meanwhile func(old strin
 				t.Errorf("of %v, which is good (%t), %s's file says %v", pair.Leaf.Subject, good, user, err)
 			}
 		}
+	}
+}
+
+func TestACopyOfALocalClusterDoesNotStartWhileTheOriginalServes(t *testing.T) {
+	t.Parallel()
+	s, trial := newSite(t, 3), t.TempDir()
+	execute(t, "cp", "-R", filepath.Join(s.Dir, "cluster.json"), filepath.Join(s.Dir, "authority"), filepath.Join(s.Dir, "users"), trial)
+	out, err := exec.Command(clustertest.Binary(t), "cluster", "start", "--dir", trial, "--cluster", trial).CombinedOutput()
+	if err == nil || !strings.Contains(string(out), "stop the original") {
+		t.Errorf("it ended with %v, and said: %s", err, out)
 	}
 }

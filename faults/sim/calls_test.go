@@ -222,7 +222,7 @@ func TestWhatEachRequestCostsTheCatalog(t *testing.T) {
 		expect("another, too soon for its use to be saved", cost{3, 0, 0}, cost{}, readResult)
 		expect("a check of its copies", cost{3, 1, 2}, cost{5, 1, 2}, func() { must(c.Check(ctx, "r")) })
 		expect("a drop of an old result", cost{3, 1, 8}, cost{2, 3, 17}, func() { must(c.Drop(ctx, "r@1")) })
-		expect("a purge of the latest", cost{5, 1, 8}, cost{2, 3, 17}, func() { must(c.Purge(ctx, "r@4")) })
+		expect("a purge of the latest", cost{4, 1, 8}, cost{2, 3, 17}, func() { must(c.Purge(ctx, "r@4")) })
 		expect("a job on every node", cost{3, 2, 19}, cost{7, 2, 8}, run(client.JobRequest{Into: "wide", Method: "transpose", Width: len(k.all())}))
 		expect("its drop", cost{3, 1, 8}, cost{2, 3, 17}, func() { must(c.Drop(ctx, "wide")) })
 		m.measure(func() {

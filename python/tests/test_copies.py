@@ -3,6 +3,7 @@
 import io
 import re
 
+import dask.array
 import numpy as np
 import pytest
 from numpy.testing import assert_allclose, assert_array_equal
@@ -407,3 +408,31 @@ def test_an_array_does_not_pass_for_stored_where_a_loaded_signal_has_a_hole(db, 
     db.load(io.BytesIO(dumped.getvalue()), f"{name}.loaded")
     with pytest.raises(chirpdb.Exists, match="gap"):
         db.ingest(f"{name}.loaded", data)
+
+
+def test_a_copy_with_another_bandwidth_keeps_only_a_rate_that_was_its_own(db, name, noise):
+    for i, (described, rate) in enumerate([(BAND, 15e6), ({}, 15e6), (BAND | {"sample_rate_hz": 18e6}, 18e6)]):
+        scan = db.ingest(f"{name}{i}", noise(64), **described)
+        assert db.ingest(f"{name}{i}.fixed", scan[:], freq_mhz=1400, bw_mhz=15).sample_rate_hz == rate
+
+
+def test_a_slice_of_power_keeps_its_gaps_unasked(db, name, noise):
+    db.ingest(name, noise(16_000), **BAND)
+    db.ingest(name, noise(16_000, seed=2), append=True, start="2025-01-01T00:00:00.002")
+    power = db.dedisperse(name, 0.01, output="filterbank", channels=4, decimate=16, into=f"{name}.f").result
+    part = db.ingest(f"{name}.part", power[10:-10])
+    assert part.kind == "filterbank"
+    assert_array_equal(part.weights, power.weights[10:-10])
+    assert not np.all(part.weights)
+
+    profile = db.dedisperse(name, 0.01, output="profile", period=1e-4, bins=4, subint=2e-4, into=f"{name}.p").result
+    plain = db.ingest(f"{name}.plain", profile[1:])
+    assert_array_equal(np.asarray(plain.weights) == 0, profile.weights[1:] == 0)
+    assert not np.all(plain.weights)
+
+
+def test_a_mask_is_not_overlooked_in_a_lazy_array_or_a_list(db, name):
+    rows = np.ma.masked_greater(np.arange(8.0).reshape(4, 2), 6)
+    for data in dask.array.from_array(rows, asarray=False), list(rows):
+        with pytest.raises(chirpdb.Invalid, match="masked"):
+            db.ingest(name, data)

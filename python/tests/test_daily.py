@@ -4,6 +4,7 @@ from datetime import date, datetime
 from types import SimpleNamespace
 
 import pytest
+from astropy.time import TimeDelta
 
 import chirpdb
 
@@ -154,3 +155,13 @@ def test_a_job_keeps_its_key_while_it_waits_for_room(db, name, noise, monkeypatc
     monkeypatch.setattr("chirpdb.client.with_predictor", lambda _, request: dict(request))  # as with an ephemeris
     db.submit_all("fft", [signal]).wait()
     assert keys[0] == keys[1]
+
+
+def test_pairs_from_an_iterator_reach_every_job_in_their_own_units(db, noise, name):
+    scans = [db.ingest(f"{name}{i}", noise(4096, seed=i), **BAND) for i in range(2)]
+    begins, ends = TimeDelta([0.001], format="sec"), TimeDelta([0.002], format="sec")
+    pairs = {"zap_band": zip([1400.1], [1400.2], strict=True), "zap_time": zip(begins, ends, strict=True)}
+    jobs = db.submit_all("dedisperse", scans, dm=iter([0.1]), into="{}.clean", **pairs).wait()
+    for request in (job.info["request"] for job in jobs):
+        assert request["zap_band"] == "1400.1:1400.2"
+        assert [float(time) for time in request["zap_time"].split(":")] == pytest.approx([0.001, 0.002])

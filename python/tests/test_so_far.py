@@ -6,6 +6,7 @@ import time
 import numpy as np
 import pytest
 from conftest import BINARY
+from numpy.testing import assert_array_equal
 
 import chirpdb
 
@@ -45,3 +46,13 @@ def test_a_job_takes_what_has_arrived_and_keeps_to_that(db, cluster, tmp_path):
     assert cluster.run("sql", f"SELECT input_samples FROM versions WHERE job = '{job.id}'") == [
         {"input_samples": taken}
     ]
+
+
+def test_a_scan_in_progress_has_only_the_gaps_that_it_had_when_it_was_opened(db, name, noise):
+    band = {"freq_mhz": 1400, "bw_mhz": 1}
+    db.ingest(name, noise(1000), start="2025-01-01T00:00:00", **band)
+    db.ingest(name, noise(1000, seed=2), append=True, start="2025-01-01T00:00:00.002")
+    whole = db.ingest(name, noise(1000, seed=3), append=True, start="2025-01-01T00:00:00.004")
+    earlier = chirpdb.Signal(whole._cluster, whole.info | {"open": True, "samples": 3000})
+    assert [(gap["from"], gap["to"]) for gap in earlier.gaps()] == [(1000, 2000)]
+    assert_array_equal(db.ingest(f"{name}.copy", earlier[:]).weights, whole.weights[:3000])

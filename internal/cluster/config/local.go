@@ -18,6 +18,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
 )
 
 const (
@@ -135,6 +136,9 @@ func (c *Cluster) Start(ctx context.Context, program string, waiting ...Node) er
 	if len(waiting) == 0 {
 		waiting = c.Members()
 	}
+	if err := c.checkAddressesFree(ctx, probe, waiting); err != nil {
+		return err
+	}
 	total := len(waiting)
 	started := map[int]bool{}
 	exits := make(chan error, total)
@@ -177,6 +181,28 @@ func (c *Cluster) Start(ctx context.Context, program string, waiting ...Node) er
 				len(waiting), total, c.LogFile(waiting[0].ID))
 		}
 	}
+}
+
+// checkAddressesFree refuses if a node that has no process answers all the same. A copy of a cluster has the original's
+// addresses and certificates, so the original would pass for it, and take the commands that were meant for the copy.
+func (c *Cluster) checkAddressesFree(ctx context.Context, probe *rpc.Peers, nodes []Node) error {
+	var stopped []Node
+	for _, n := range nodes {
+		if pid, err := c.PID(n.ID); err != nil {
+			return err
+		} else if pid == 0 {
+			stopped = append(stopped, n)
+		}
+	}
+	for _, s := range c.ask(ctx, probe, stopped) {
+		if pid, err := c.PID(s.Node); err != nil {
+			return err
+		} else if s.Up && pid == 0 { // or another command has just started it
+			return errs.Conflict.Errorf("node %d already serves at %s, but not from %s: if that is a copy, stop the original first, or commands for the copy would reach it",
+				s.Node, s.Address, c.Dir)
+		}
+	}
+	return nil
 }
 
 // startWait counts the time in which no node was loading the catalog, since a large one may take any time.

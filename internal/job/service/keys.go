@@ -17,7 +17,7 @@ import (
 // A key K/INPUT, as each job of a set has, stands for the input as it is now. If its job read another version, the next
 // job takes K/INPUT#2, and so on. Only the last counts, since its result is the latest. Any other key stands for one job.
 func (s *Service) presentKey(ctx context.Context, caller api.Caller, request api.JobRequest) (string, error) {
-	if !strings.HasSuffix(request.Key, "/"+request.Input) {
+	if request.Label == "" || !strings.HasSuffix(request.Key, "/"+request.Input) { // every job of a set has a label
 		return request.Key, nil
 	}
 	var last *api.Job

@@ -14,7 +14,8 @@ func TestAKeyOfASetStandsForItsInputAsItIsNow(t *testing.T) {
 		c := newCluster(t, 2, 1<<30)
 		ctx, store := t.Context(), c.nodes[0].Store
 		ofSet, lone := c.request(), c.request()
-		ofSet.Key, ofSet.Duration, lone.Key, lone.Duration, lone.Into = "hourly/raw", 0.005, "once", 0.005, "lone"
+		ofSet.Key, ofSet.Duration, lone.Key, lone.Duration, lone.Into = "hourly/raw", 0.005, "once/raw", 0.005, "lone"
+		ofSet.Label = "hourly"
 		first := c.run(lone)
 		var last api.Job
 		expectOneJob := func(input string) {

@@ -45,6 +45,7 @@ func (s site) night(t *testing.T) {
 	db.expect("1 2 3 voltage", `SELECT string_agg(dms, ' '), min(output) FROM (SELECT * `+night+` ORDER BY input) j`)
 	contains(t, fmt.Sprint(db.rows(`CANCEL JOB (SELECT job `+night+`)`)), "done")
 	db.expect("22004", `DROP SIGNAL (SELECT name, NULL::int AS version `+scans+`)`)
+	db.expect("22023", `DEDISPERSE (SELECT name, 5::float8 AS rm `+scans+`) WITH (dm = 1) INTO '{}.rm'`) // they have one polarisation
 	db.rows(`DROP SIGNAL (SELECT name, version FROM versions WHERE label = 'night' AND maker = current_user AND owner = current_user)`)
 	db.expect("3", `SELECT count(*) FROM signals WHERE name LIKE 'scan%'`)
 

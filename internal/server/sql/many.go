@@ -152,8 +152,8 @@ func replace(field any, text string) {
 	}
 	if dms, ok := field.(listOrRange); ok {
 		*dms.list, *dms.span = nil, ""
-	} else {
-		reflect.ValueOf(field).Elem().SetZero()
+	} else if pointer := reflect.ValueOf(field); pointer.Kind() == reflect.Pointer { // the others are assigned whole
+		pointer.Elem().SetZero()
 	}
 	assign(field, text)
 }

@@ -10,7 +10,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from datetime import date, timedelta
 from functools import partial
 from pathlib import Path
-from typing import Any, Self, Unpack
+from typing import Any, Self, Unpack, cast
 
 from numpy.typing import ArrayLike
 
@@ -27,6 +27,7 @@ from .ingest import (
     description,
     description_of_append,
     ingest,
+    rate_follows_band,
     request_for,
     share_a_clock,
 )
@@ -38,7 +39,7 @@ from .progress import Progress, reporter
 from .signal import Signal
 from .source import for_source
 from .tempo2 import with_predictor, with_predictors
-from .units import Instant, Quantity, given, position_text, utc_text
+from .units import Instant, Quantity, given, position_text, reusable, utc_text
 
 # The cheapest call whose reply has the catalog's revision.
 _REVISION = "/v1/signals?name=_&limit=1"
@@ -391,12 +392,16 @@ class Client:
             described = description(appended_to.info, whole=False)
         if model is not None:
             described = description(model.info, whole=True)
+            if options.get("bw_mhz") is not None and rate_follows_band(model.info):
+                del described["sample_rate_hz"]
             if given_like is None and appended_to is not None and not share_a_clock(appended_to.info, model.info):
                 described.pop("start", None)  # the two times can't be compared
         elif fetched_from is not None and appended_to is not None and origin.stretch:
             described = description_of_append(appended_to.info, fetched_from.info, whole)
         elif fetched_from is not None:
             described["dedispersed"] = fetched_from.info.get("dedispersed")
+            if fetched_from.kind == "filterbank" and appended_to is None:  # which its weights need
+                described["kind"] = fetched_from.kind
         elif (stated := dedispersion_in(data)) is not None:
             described |= {"dedispersed": None, "header": described.get("header", {}) | stated}
             described["header"] |= removals(stated, appended_to)
@@ -503,6 +508,7 @@ class Client:
         """
         if isinstance(signals, str | Signal):
             raise TypeError("give a list of signals, or use submit for one")
+        dm, options = reusable(dm), cast(JobOptions, {name: reusable(value) for name, value in options.items()})
         made = requests_for(signals, options, lambda one, own: job_request(op, one, dm, response, own), self._describe)
         with reporter(f"submit {op}", progress) as report:
             return submit_all(partial(with_predictors, self._cluster), self._submit, *made, report)

@@ -16,10 +16,10 @@ POWER = ("filterbank", "profile")
 
 def inherit(source: Source, data: Any, origin: Origin, model: Signal | None, kind: str, start: Any) -> None:
     """Give a source that is to be stored as some kind what it keeps of its origin, or else of its model."""
-    part_of = origin.signal if origin.signal is not None and not origin.whole and origin.signal.kind == kind else None
+    part_of = origin.signal if origin.signal is not None and not origin.whole and origin.signal.kind in POWER else None
     try:
-        if part_of is not None and kind in POWER:
-            _inherit_part(source, part_of, *places_in_origin(data, origin))
+        if part_of is not None and (kind == part_of.kind or model is None):
+            _inherit_part(source, part_of, kind, *places_in_origin(data, origin))
         elif model is not None:
             if model.kind == kind == "profile" and source.samples != len(model) and not origin.whole:
                 _check_start_of_part(model, start)
@@ -57,9 +57,9 @@ def _check_gaps_placed(model: Signal) -> None:
         raise errors.Invalid(f"{cause}. To store all as valid, give np.array(signal[:]) with no like") from cause
 
 
-def _inherit_part(source: Source, whole: Signal, samples: NDArray[Any], channels: NDArray[Any]) -> None:
+def _inherit_part(source: Source, whole: Signal, kind: str, samples: NDArray[Any], channels: NDArray[Any]) -> None:
     """Take the phase and weights of a part of a filterbank or profile, given where each value lies in that."""
-    if whole.kind == "profile":
+    if whole.kind == kind == "profile":
         bins = whole.info["bins"]
         source.first_bin = int(samples[0, 0] % bins)
         if ((samples.T - np.arange(source.samples)) % bins != source.first_bin).any():
@@ -70,7 +70,7 @@ def _inherit_part(source: Source, whole: Signal, samples: NDArray[Any], channels
     if whole._whole_info().get("weighted"):
         first = samples.min()
         weights = whole.weights[first : samples.max() + 1, :, 0][samples - first, channels]
-        source.gaps, source.weights = _gaps_where_zero(weights, source.npol), weights
+        source.gaps, source.weights = _gaps_where_zero(weights, source.npol), weights if kind in POWER else None
 
 
 def _check_start_of_part(profile: Signal, start: Any) -> None:

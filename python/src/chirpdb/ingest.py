@@ -3,6 +3,7 @@
 import hashlib
 import itertools
 import json
+import math
 import re
 from collections.abc import Iterator, Mapping, Sequence
 from datetime import date
@@ -55,9 +56,7 @@ class Source:
     """An array seen as (time, channel, pol), with a last axis of 2 if it holds complex pairs."""
 
     def __init__(self, data: ArrayLike) -> None:
-        if np.ma.is_masked(data):
-            raise errors.Invalid("the array has masked values: say what they are, as with data.filled(0)")
-        array = np.asarray(data)
+        array = _unmasked(data)
         kind, size = array.dtype.kind, array.dtype.itemsize
         if kind not in "biufc":
             raise errors.Invalid(f"an array of {array.dtype} is not samples: give numbers")
@@ -137,6 +136,14 @@ class Source:
             values = self._convert(at, min(at + tile, stop))
             rows[:, at - start :][:, :tile] = values.reshape(len(values), -1).view(sample).T
         return rows.data.cast("B")
+
+
+def _unmasked(data: Any) -> NDArray[Any]:
+    """Return an array's values, or refuse it if any is masked. A lazy array, or a list of rows, hides its mask."""
+    array = np.ma.asanyarray(data.compute() if hasattr(data, "compute") else data)
+    if np.ma.is_masked(array):
+        raise errors.Invalid("the array has masked values: say what they are, as with data.filled(0)")
+    return np.asarray(array)
 
 
 def _peak(given: NDArray[Any], stored: NDArray[Any]) -> Any:
@@ -219,6 +226,12 @@ def _stated(info: dict[str, Any]) -> dict[str, Any]:
 
 def _default_rate(bw_mhz: float, nchan: int, is_complex: bool) -> float:
     return abs(bw_mhz) * 1e6 / nchan * (1 if is_complex else 2) or 1
+
+
+def rate_follows_band(info: dict[str, Any]) -> bool:
+    """Say whether a signal's rate is only what its bandwidth implies, so that another bandwidth gives another."""
+    implied = _default_rate(info["bw_mhz"], info["nchan"], info["coding"]["complex"])
+    return math.isclose(info["sample_rate_hz"], implied)
 
 
 def request_for(name: str, source: Source, described: dict[str, Any], options: IngestOptions) -> dict[str, Any]:

@@ -106,7 +106,10 @@ class Signal:
             )
             gaps += page["gaps"]
             if "next" not in page:
-                return gaps
+                break
+        if not self.info.get("open"):
+            return gaps
+        return [gap | {"to": min(gap["to"], len(self))} for gap in gaps if gap["from"] < len(self)]  # it may have grown
 
     def _whole_info(self) -> dict[str, Any]:
         """Return `info` with what a listing leaves out."""

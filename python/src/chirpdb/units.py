@@ -1,7 +1,7 @@
 """Takes astropy's times, quantities and positions wherever plain ones are wanted, without importing astropy."""
 
 import sys
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from datetime import UTC, datetime, timedelta
 from typing import Any, Protocol
 
@@ -41,6 +41,8 @@ def _is(value: object, module: str, name: str) -> bool:
 
 def plain(option: str, value: Any) -> Any:
     """Return an option's value with numbers in place of quantities, and text in place of astropy's times."""
+    if isinstance(value, Iterator) or isinstance(value, np.ndarray) and value.dtype == object:
+        return plain(option, value.tolist() if isinstance(value, np.ndarray) else list(value))
     if isinstance(value, list | tuple):
         items = [plain(option, item) for item in value]
         return items if isinstance(value, list) else tuple(items)
@@ -62,6 +64,14 @@ def plain(option: str, value: Any) -> Any:
         return np.asarray(value.to_value(UNITS.get(option, ""))).tolist()
     except ValueError as cause:
         raise errors.Invalid(f"{option} is {value}: give it in {UNITS.get(option, 'no unit')}") from cause
+
+
+def reusable(value: Any) -> Any:
+    """Return an option's value in a form that can be read more than once."""
+    if isinstance(value, Iterator | list | tuple):
+        items = [reusable(item) for item in value]
+        return tuple(items) if isinstance(value, tuple) else items
+    return value
 
 
 def _seconds(option: str, span: Any) -> Any:
