@@ -419,7 +419,7 @@ def test_a_copy_with_another_bandwidth_keeps_only_a_rate_that_was_its_own(db, na
 def test_a_slice_of_power_keeps_its_gaps_unasked(db, name, noise):
     db.ingest(name, noise(16_000), **BAND)
     db.ingest(name, noise(16_000, seed=2), append=True, start="2025-01-01T00:00:00.002")
-    power = db.dedisperse(name, 0.01, output="filterbank", channels=4, decimate=16, into=f"{name}.f").result
+    power = db.dedisperse(name, 0.01, output="filterbank", channels=4, average=16, into=f"{name}.f").result
     part = db.ingest(f"{name}.part", power[10:-10])
     assert part.kind == "filterbank"
     assert_array_equal(part.weights, power.weights[10:-10])
