@@ -7,6 +7,9 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/packed"
 )
 
+// WriterBytes is about what an open Writer takes besides its rows: a packer, a file's sums and parity, and the calls that copy it.
+const WriterBytes = 96 << 10
+
 // Streams stores a task's voltages, which are a box of each of some results. It opens a Writer
 // only for its first samples, so that a task holds no memory or files while it fetches.
 type Streams struct {

@@ -76,3 +76,23 @@ func TestASearchOfTooManyTasksIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestATaskIsBilledForEachWriterThatItKeepsOpen(t *testing.T) {
+	const dms = 1000
+	in := wideband(1, 1<<15)
+	r, err := recipe.Resolve(recipe.Args{Op: recipe.Dedisperse, DMRange: "0.000001:0.001:0.000001"}, in, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	m, err := method.Named("transpose")
+	if err != nil {
+		t.Fatal(err)
+	}
+	p, err := m.Program(r, flow.Shape{Tasks: 64, TaskMemory: 256 << 20, Stored: [][]signal.Box{{in.Range(0, in.Samples)}}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if last := p.Stages()[len(p.Stages())-1]; len(r.Results) != dms || last.Memory < dms*64<<10 {
+		t.Errorf("a task of %s, with a writer for each of %d results, is billed %d MiB", last.Name, len(r.Results), last.Memory>>20)
+	}
+}

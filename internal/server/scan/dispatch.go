@@ -2,12 +2,14 @@ package scan
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
 	"github.com/kestrel-ridge/chirpdb/internal/base/priority"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/read"
 )
 
@@ -26,6 +28,7 @@ type attempt struct {
 	began      time.Time
 	answer     []float64
 	err        error
+	silent     bool // its node has stopped answering
 }
 
 // progress is the state of one task.
@@ -115,7 +118,10 @@ func (s *Scanner) deal(ctx context.Context, snap *read.Snapshot, tasks []task, c
 			node = s.peers.Self()
 		}
 		attempts.Go(func() {
-			a.answer, a.err = s.ask(ctx, node, snap, tasks[i])
+			asking, cancel := s.peers.UntilLate(ctx, node, rpc.Patience{})
+			defer cancel()
+			a.answer, a.err = s.ask(asking, node, snap, tasks[i])
+			a.silent = errors.Is(context.Cause(asking), rpc.ErrLate)
 			select {
 			case ended <- a:
 			case <-ctx.Done():
@@ -123,6 +129,9 @@ func (s *Scanner) deal(ctx context.Context, snap *read.Snapshot, tasks []task, c
 		})
 	}
 	fill := func(node int) {
+		if _, usable := d.queues[node]; !usable {
+			return
+		}
 		for d.busy[node] < min(width(), maxInFlight) {
 			i := d.next(node, tasks)
 			if i < 0 {
@@ -136,11 +145,14 @@ func (s *Scanner) deal(ctx context.Context, snap *read.Snapshot, tasks []task, c
 			fill(node)
 		}
 	}
-	for i, t := range tasks {
-		if d.orphaned(i, t) {
-			start(i, lastResort)
+	adoptOrphans := func() {
+		for i, t := range tasks {
+			if d.orphaned(i, t) {
+				start(i, lastResort)
+			}
 		}
 	}
+	adoptOrphans()
 	fillAll()
 	tick := time.NewTicker(leastHedgeDelay / 4)
 	defer tick.Stop()
@@ -153,6 +165,9 @@ func (s *Scanner) deal(ctx context.Context, snap *read.Snapshot, tasks []task, c
 		case a := <-ended:
 			if d.finish(a); a.err != nil && a.node == lastResort {
 				return a.err
+			} else if _, usable := d.queues[a.node]; a.silent && usable {
+				delete(d.queues, a.node)
+				adoptOrphans()
 			} else if d.orphaned(a.task, tasks[a.task]) {
 				start(a.task, lastResort)
 			}

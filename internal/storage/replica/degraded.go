@@ -60,8 +60,9 @@ func (s *Store) fetchSealed(ctx context.Context, class segment.Class, p *Piece, 
 }
 
 // turnsToDecoding reports whether to give up on a sealed piece's slow copies, and if so charges the allowance.
+// Going round a silent node is free, since no disk is slow then.
 func (s *Store) turnsToDecoding(class segment.Class, p *Piece, copies []Copy) bool {
-	return !slices.ContainsFunc(copies, s.Serves) || class != segment.Background && s.decodesQuickly(p) && s.detours.take(p.Size)
+	return !slices.ContainsFunc(copies, s.Serves) || class != segment.Background && s.decodesQuickly(p) && (!slices.ContainsFunc(copies, s.isPrompt) || s.detours.take(p.Size))
 }
 
 // fetchAround is the rest of fetchSealed, once the copies have given the error plain. Some may have been left unasked.

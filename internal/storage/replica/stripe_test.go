@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/klauspost/reedsolomon"
 
@@ -331,6 +332,23 @@ func TestAPieceThatKeepsArrivingIsNotDecoded(t *testing.T) {
 		c.must(c.stores[6].FetchRows(c.ctx, segment.Job, p, p, got))
 		if !bytes.Equal(got, data[0]) || slices.ContainsFunc(c.stores, func(s *Store) bool { return s.Decoded() > 0 }) {
 			t.Error("the piece was misread, or decoded")
+		}
+	})
+}
+
+func TestAReadGoesRoundASilentHolderThoughItsAllowanceIsSpent(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		c := newCluster(t, 7)
+		pieces, data := c.sealed()
+		p, got := pieces[0], make([]byte, pieces[0].Size)
+		for _, each := range pieces { // so that it has others to compare the silent one with
+			c.must(c.stores[6].FetchRows(c.ctx, segment.Job, each, each, got[:each.Size]))
+		}
+		c.stores[6].detours.take(2 * mostDetours)
+		defer c.nets[p.Copies[0].Node].Deafen()()
+		began := time.Now()
+		if c.must(c.stores[6].FetchRows(c.ctx, segment.Job, p, p, got)); !bytes.Equal(got, data[0]) || time.Since(began) > 600*time.Millisecond {
+			t.Errorf("the piece was misread, or took %v", time.Since(began))
 		}
 	})
 }

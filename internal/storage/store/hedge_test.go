@@ -2,11 +2,13 @@ package store
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 	"github.com/kestrel-ridge/chirpdb/internal/base/memnet"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
@@ -112,5 +114,37 @@ func TestAHedgeOnAnotherDiskOfTheSameNodeIsNoSecondCopy(t *testing.T) {
 		if copies := c.pieces("x")[0].Copies; copies[0].Node == copies[1].Node {
 			t.Errorf("the batch was acknowledged with the copies %+v", copies)
 		}
+	})
+}
+
+func TestTheStartOfAnIngestGoesRoundASilentNode(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		c := newCluster(t, 4)
+		c.ingest("earlier", small(2), api.Distribution{})
+		defer c.nets[2].Deafen()()
+		for i := range 12 { // each one's note goes to two nodes, which are drawn
+			began := time.Now()
+			c.must(second(c.stores[0].BeginIngest(c.ctx, ann, small(1).request(fmt.Sprint("x", i), api.Distribution{}))))
+			if took := time.Since(began); took > 500*time.Millisecond {
+				t.Errorf("start %d took %v", i, took)
+			}
+		}
+	})
+}
+
+func TestABatchThatIsPlacedByHandGoesRoundASilentNode(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		c, src := newCluster(t, 4), small(1)
+		c.ingest("earlier", small(2), api.Distribution{})
+		in, err := c.stores[0].BeginIngest(c.ctx, ann, src.request("x", api.Distribution{OnSegments: []int{2 * perNode}}))
+		c.must(err)
+		defer c.nets[2].Deafen()()
+		began := time.Now()
+		c.must(src.put(c.ctx, c.stores[0], in, 0))
+		var broken error
+		if took := time.Since(began); took > time.Second {
+			broken = fmt.Errorf("it took %v", took)
+		}
+		knownbug.Expect(t, "a batch that is placed by hand waits for a silent node", broken)
 	})
 }

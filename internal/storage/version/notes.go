@@ -160,15 +160,15 @@ func (s *Store) writeNote(ctx context.Context, v *Version, page *manifest.Page) 
 	data := page.Encode()
 	name := segment.Name{Owner: v.Ingest.Writer, Serial: noteBits | rand.Uint64()}
 	file, roster := replica.Blob(int64(len(data))), s.Files.Roster()
-	var to replica.Target
+	to := replica.Target{Loose: true}
 	if len(v.OnSegments) > 0 || v.Mirrors == api.Paired { // so that the ingest depends on no other nodes than it was given
 		first := placement.New(roster, v.Signal, v.Ingest.Batches()).Place(file, v.Ingest.Blocks)[0]
-		file.Gen, to.Want, to.Within = first.Gen, first.Want, first.Within
+		file.Gen, to = first.Gen, replica.Target{Want: first.Want, Within: first.Within}
 	}
 	// Other pages go round the segments. If notes took every other turn, those would go to only half of them.
 	for _, i := range rand.Perm(len(roster.Sites)) {
 		site := roster.Sites[i]
-		if !roster.TakesWrites(site) || s.Files.Shunned(site.Segment) {
+		if !roster.TakesWrites(site) || s.Files.Shunned(site.Segment) || !s.Files.Prompt(site.Node) {
 			continue
 		}
 		if to.Want[0] == nil {

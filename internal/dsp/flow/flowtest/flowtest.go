@@ -334,7 +334,7 @@ func (e *env) record(key storedBox, data []byte) (twin bool, err error) {
 
 func (e *env) Stream(_ context.Context, result int, box signal.Box, form packed.Form) (flow.Writer, error) {
 	e.open++
-	e.used.Memory += form.BoxBytes(box)
+	e.used.Memory += flow.WriterBytes + form.BoxBytes(box)
 	rows := &sink{size: int(form.BoxBytes(box))}
 	return writer{e, box, form.NewWriter(rows, box), func() error {
 		e.open--

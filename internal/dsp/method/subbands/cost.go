@@ -92,7 +92,7 @@ func (c *cut) streamBytes() int64 {
 	if c.exchanged() {
 		results = 1
 	}
-	return results * c.streams() * c.Args.Form().MostRowBytes(samples)
+	return results * (flow.WriterBytes + c.streams()*c.Args.Form().MostRowBytes(samples))
 }
 
 func (c *cut) voltageMemory() int64 {

@@ -104,7 +104,7 @@ func (t *task) deliver(out *output) sink {
 func (t *task) streamVoltages(boxes []signal.Box, settledLater bool) sink {
 	for i := range boxes {
 		boxes[i].Stream, boxes[i].Streams = t.stream(0), t.units*t.width
-		t.bill.Memory += int64(boxes[i].Streams) * t.recipe.Args.Form().MostRowBytes(boxes[i].Len())
+		t.bill.Memory += flow.WriterBytes + int64(boxes[i].Streams)*t.recipe.Args.Form().MostRowBytes(boxes[i].Len())
 	}
 	if t.env == nil {
 		return nil
