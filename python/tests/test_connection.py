@@ -11,6 +11,7 @@ import socket
 import struct
 import subprocess
 import sys
+import threading
 import time
 
 import pytest
@@ -123,6 +124,31 @@ def test_forked_and_pickled_signals_read_their_own_samples(db, name):
         child.join()
     assert [child.exitcode for child in children] == [0, 0, 0]
     assert pickle.loads(pickle.dumps(stored))[7, 0, 0] == 7
+
+
+@pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
+def test_a_fork_waits_for_another_threads_step_of_a_handshake(db, name, monkeypatch):
+    pickled = pickle.dumps(db.ingest(name, range(100)))
+    stepping, forking, events = threading.Event(), threading.Event(), []
+    shake = connection._PatientSocket.do_handshake
+
+    def held_up(sock):
+        if not stepping.is_set():
+            stepping.set()
+            forking.wait()
+            time.sleep(0.1)  # in which a fork that did not wait would be made
+            events.append("stepped")
+        shake(sock)
+
+    monkeypatch.setattr(connection._PatientSocket, "do_handshake", held_up)
+    reader = threading.Thread(target=lambda: pickle.loads(pickled)[:10])
+    reader.start()
+    stepping.wait()
+    forking.set()
+    if not (child := os.fork()):
+        os._exit(0 if events == ["stepped"] else 1)
+    reader.join()
+    assert os.waitpid(child, 0)[1] == 0
 
 
 def test_a_slow_answer_is_waited_for_while_the_node_lives(db, cluster, name, noise, monkeypatch):

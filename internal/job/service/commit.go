@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
@@ -15,7 +16,7 @@ import (
 )
 
 const (
-	// shortTimeline is the most bytes of a timeline that is committed with its job's results. A longer one would delay them.
+	// shortTimeline is the most bytes of a timeline that is committed with its job's results. A longer one goes ahead of them.
 	shortTimeline = 8 << 10
 	// slowCommit is the most that a job's recorded time may lack. The transaction that records it can't include its own length.
 	slowCommit = time.Second
@@ -25,6 +26,10 @@ const (
 // transaction.
 func (d *driver) commit(ctx context.Context, gather gatherer) error {
 	began, r := monotonic.Now(), d.record
+	var timeline []catalog.Op
+	var sending sync.WaitGroup
+	defer sending.Wait()
+	sending.Go(func() { timeline = d.sendTimeline(ctx, r.unchanged()) })
 	results := r.results(d.problem)
 	if err := gather(results); err != nil {
 		return err
@@ -52,7 +57,6 @@ func (d *driver) commit(ctx context.Context, gather gatherer) error {
 			results[i].CheckName = func(ctx context.Context) error { return d.checkNotOvertaken(ctx, r, name, &made) }
 		}
 	}
-	var hasTimeline bool
 	//guard:job-commit-record r.unchanged()
 	_, err := d.Store.Publish(ctx, r.writer(), results, []catalog.Cond{r.unchanged()}, func(versions []int64) []catalog.Op {
 		job.Signals = slices.Clip(r.Signals)
@@ -62,20 +66,17 @@ func (d *driver) commit(ctx context.Context, gather gatherer) error {
 			}
 		}
 		job.JobResult = job.Results[0]
+		sending.Wait()
 		stopClock()
 		d.offered = job.Seconds
-		timeline := d.putTimeline()
-		if hasTimeline = len(timeline.Value()) <= shortTimeline; hasTimeline {
-			return append(r.ending(job), timeline)
-		}
-		return r.ending(job)
+		return append(r.ending(job), timeline...)
 	})
 	if err != nil {
 		return d.noteLost(err)
 	}
 	stopClock()
 	d.conclude(job)
-	if !hasTimeline || job.Seconds-d.offered > slowCommit.Seconds() {
+	if job.Seconds-d.offered > slowCommit.Seconds() {
 		d.completeRecord(job)
 	}
 	return nil
@@ -98,14 +99,22 @@ func (d *driver) conclude(job api.Job) {
 	slog.Info("job committed", "job", d.id, "user", d.record.User, "signal", job.Signal, "version", job.Version, "seconds", job.Seconds)
 }
 
-func (d *driver) putTimeline() catalog.Op {
-	return catalog.PutPacked(timelinePrefix+d.id, d.tracker.timeline())
+// sendTimeline commits a long timeline at once, so that no job ends without one. It returns a short one, to go with the results.
+func (d *driver) sendTimeline(ctx context.Context, ours catalog.Cond) (short []catalog.Op) {
+	put := catalog.PutPacked(timelinePrefix+d.id, d.tracker.timeline())
+	if len(put.Value()) <= shortTimeline {
+		return []catalog.Op{put}
+	}
+	if _, err := d.Catalog.Commit(ctx, []catalog.Cond{ours}, put); err != nil {
+		slog.Warn("a job's timeline was not kept", "job", d.id, "cause", err)
+	}
+	return nil
 }
 
-// completeRecord gives a committed job its timeline, and the time that its transaction took.
+// completeRecord gives a committed job the time that its transaction took.
 func (d *driver) completeRecord(job api.Job) {
-	if _, err := d.Catalog.Commit(d.life, nil, catalog.PutJSON(endedPrefix+d.id, job), d.putTimeline()); err != nil {
-		slog.Warn("a job's timeline was not kept", "job", d.id, "cause", err)
+	if _, err := d.Catalog.Commit(d.life, nil, catalog.PutJSON(endedPrefix+d.id, job)); err != nil {
+		slog.Warn("the time of a job's commit was not kept", "job", d.id, "cause", err)
 	}
 }
 

@@ -4,6 +4,7 @@ import http.client
 import itertools
 import json
 import os
+import selectors
 import socket
 import ssl
 import struct
@@ -16,7 +17,7 @@ from contextlib import ExitStack, closing, contextmanager, suppress
 from functools import partial
 from pathlib import Path
 from queue import Empty, SimpleQueue
-from threading import Semaphore
+from threading import RLock, Semaphore
 from typing import Any, cast
 
 from . import __version__, errors, founding, hedge
@@ -40,6 +41,12 @@ _STALL_OPTIONS = {
 }
 # Of Linux's tcp_info: the segments in flight, the milliseconds since an acknowledgement, and the receiver's window.
 _TCP_INFO = struct.Struct("24x I 28x I 168x I")
+
+# A child would wait for ever for any of OpenSSL's locks that another thread held at the fork. So forks wait for this.
+_between_forks = RLock()
+os.register_at_fork(
+    before=_between_forks.acquire, after_in_parent=_between_forks.release, after_in_child=_between_forks.release
+)
 
 # For a node's number, the first generation of its certificates that is still good.
 Withdrawn = dict[str, int]
@@ -130,6 +137,26 @@ class _PatientSocket(ssl.SSLSocket):
                     raise
 
 
+def _shake_hands(sock: ssl.SSLSocket) -> None:
+    """Do a handshake in steps, so that a fork never waits for the network."""
+    deadline = time.monotonic() + QUIET
+    sock.setblocking(False)
+    with selectors.PollSelector() as waiting:
+        waiting.register(sock, selectors.EVENT_READ)
+        while True:
+            try:
+                with _between_forks:
+                    sock.do_handshake()
+                break
+            except ssl.SSLWantReadError:
+                waiting.modify(sock, selectors.EVENT_READ)
+            except ssl.SSLWantWriteError:
+                waiting.modify(sock, selectors.EVENT_WRITE)
+            if not waiting.select(deadline - time.monotonic()):
+                raise TimeoutError("the handshake timed out")
+    sock.settimeout(QUIET)
+
+
 class _Connection(http.client.HTTPConnection):
     def __init__(self, address: str, tls: ssl.SSLContext, withdrawn: Withdrawn, lives: Callable[[], bool]) -> None:
         super().__init__(address, timeout=QUIET)
@@ -142,9 +169,12 @@ class _Connection(http.client.HTTPConnection):
         for option, value in _STALL_OPTIONS.items():
             if hasattr(socket, option):  # no system has them all
                 plain.setsockopt(socket.IPPROTO_TCP, getattr(socket, option), value)
-        self.sock = self._tls.wrap_socket(plain, server_hostname=SERVER_NAME)
+        with _between_forks:
+            self.sock = self._tls.wrap_socket(plain, server_hostname=SERVER_NAME, do_handshake_on_connect=False)
+        _shake_hands(self.sock)
         self.sock.lives = self._lives  # type: ignore[attr-defined]
-        subject = dict(field for (field,) in cast(Any, self.sock.getpeercert())["subject"])
+        with _between_forks:
+            subject = dict(field for (field,) in cast(Any, self.sock.getpeercert())["subject"])
         self._certified = subject["commonName"].removesuffix("." + SERVER_NAME), int(subject.get("serialNumber", 0))
         self.admit()
 
@@ -161,11 +191,12 @@ class Connections:
     def __init__(self, credentials: Path, cluster: str, withdrawn: Withdrawn) -> None:
         self._founding = founding.Founding(credentials / f"origin-{cluster}")
         self._withdrawn = withdrawn
-        self._tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-        self._tls.minimum_version = ssl.TLSVersion.TLSv1_3
-        self._tls.sslsocket_class = _PatientSocket
-        self._tls.load_verify_locations(credentials / "ca.pem")
-        self._tls.load_cert_chain(credentials / "user.pem", credentials / "user.key")
+        with _between_forks:
+            self._tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+            self._tls.minimum_version = ssl.TLSVersion.TLSv1_3
+            self._tls.sslsocket_class = _PatientSocket
+            self._tls.load_verify_locations(credentials / "ca.pem")
+            self._tls.load_cert_chain(credentials / "user.pem", credentials / "user.key")
         # By process too: a forked child that used its parent's connection would take the parent's replies.
         self._idle: defaultdict[tuple[int, str], deque[_Connection]] = defaultdict(deque)
         # The nodes that are down, slow or flapping, by the latest reply.
@@ -298,7 +329,8 @@ class Connections:
 
         Python leaves a failed write there, and would report it again from every sound connection.
         """
-        self._tls.wrap_bio(ssl.MemoryBIO(), ssl.MemoryBIO(), server_hostname=SERVER_NAME)
+        with _between_forks:
+            self._tls.wrap_bio(ssl.MemoryBIO(), ssl.MemoryBIO(), server_hostname=SERVER_NAME)
 
     def _lives(self, address: str) -> bool:
         """Ask for something that needs no catalog. A node that is waiting for that will soon say so itself."""

@@ -1,0 +1,8 @@
+# A child that was forked during a handshake hung in its first read
+
+- **Found by.** A model tester who wrote none of the code.
+- **How it showed.** About one child in a few hundred never returned, while another thread of its parent was opening connections.
+- **Cause.** By its stacks, the child waited for a lock of OpenSSL that the other thread held at the fork.
+- **Fix.** A fork waits for any thread that is making a context or is in a step of a handshake. The handshake no longer blocks inside OpenSSL, so a fork never waits for the network.
+- **Cost.** The arithmetic of one process's handshakes is done in turn.
+- **Test.** `test_a_fork_waits_for_another_threads_step_of_a_handshake`.
