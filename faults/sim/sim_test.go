@@ -176,13 +176,13 @@ func TestPastFailures(t *testing.T) {
 		"old-disk,3,0,fail,commit:table.asked+table.audit+table.epoch,1", // a node was shown as sound before it had asked for its audit
 		"heal,3,0,stop,post:ingest,1",                                    // with one home down, lost rows were taken for saved
 		"heal,3,0,crash,disk:sync,1",
-		"old-disk,6,0,lose,call:maintain.offer,5",                                  // one failed call ended an audit
-		"drop,3,0,repeat,post:undrop,1",                                            // and a late undrop a drop
-		"second-thoughts,1,0,repeat,post:nodes,1",                                  // a late drain undid its cancellation
-		"maintain-in-rebuild,1,0,cut-caller,read:table.epoch+table.epoch-places,2", // an empty node's audit ended while it was cut off
-		"lost-node,1,0,crash-caller,call:clock,2",                                  // a second node's crash was too brief for the record to show it
-		"two-losses,65539,4",                                                       // the repairer held its lock while a slow disk was indexed
-		"remove-in-long-job,1,0,stall,disk:create,22",                              // only a keepalive ends a write whose sender has lost power
+		"old-disk,6,0,lose,call:maintain.offer,5",                                              // one failed call ended an audit
+		"drop,3,0,repeat,post:undrop,1",                                                        // and a late undrop a drop
+		"second-thoughts,1,0,repeat,post:nodes,1",                                              // a late drain undid its cancellation
+		"maintain-in-rebuild,1,0,cut-caller,read:table.epoch+table.epoch-places+table.moved,2", // an empty node's audit ended while it was cut off
+		"lost-node,1,0,crash-caller,call:clock,2",                                              // a second node's crash was too brief for the record to show it
+		"two-losses,65539,4",                                                                   // the repairer held its lock while a slow disk was indexed
+		"remove-in-long-job,1,0,stall,disk:create,22",                                          // only a keepalive ends a write whose sender has lost power
 	} {
 		c, err := ParseCase(text)
 		if err != nil {
