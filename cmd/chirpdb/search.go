@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 	"sort"
+	"strings"
 
 	"github.com/kestrel-ridge/chirpdb/client"
 	"github.com/kestrel-ridge/chirpdb/internal/astro/format"
@@ -49,11 +50,22 @@ func describeUnlisted(w io.Writer, u *recipe.Unlisted, between string) {
 		fmt.Fprintf(w, "rejected%s%d candidates, as interference. --keep-interference lists them; if they are many, --sk or --zap-band may uncover fainter pulses\n", between, u.Rejected)
 	}
 	if u != nil && u.Unseen != "" {
-		fmt.Fprintf(w, "unseen%sno channel could be searched at %s s\n", between, u.Unseen)
+		fmt.Fprintf(w, "unseen%s%s\n", between, describeUnseen(u))
 	}
 	if u != nil && u.Warning != "" {
 		fmt.Fprintf(w, "warning%s%s\n", between, u.Warning)
 	}
+}
+
+// describeUnseen names the first few stretches.
+func describeUnseen(u *recipe.Unlisted) string {
+	const most = 16
+	stretches := strings.Split(u.Unseen, ",")
+	text := "gaps, interference or bright pulses may have hidden a pulse at " + strings.Join(stretches[:min(len(stretches), most)], ",") + " s"
+	if len(stretches) > most {
+		text += fmt.Sprintf(", and in %d more stretches that --json lists: %.3g s in all", len(stretches)-most, u.UnseenSeconds)
+	}
+	return text
 }
 
 // tableOf returns the pulses of a table that lie in the chosen time, and that time in seconds from the table's start.

@@ -42,48 +42,6 @@ func (w Work) newBoxcars(live int) *boxcars {
 	return b
 }
 
-// Findings is what one block of one batch gave.
-type Findings struct {
-	Pulses   []Hit
-	Rejected int
-	Crowded  bool
-}
-
-// Search returns the pulses of one of the work's batches, in the block that starts at a sample.
-func (s *Searcher) Search(batch recipe.Batch, block int64) (found Findings, _ error) {
-	own := Work{s.PulseSearch, batch, block, block + recipe.SearchBlock}
-	live := s.liveChannels(own)
-	if live == 0 {
-		return found, nil
-	}
-	b := s.newBoxcars(live)
-	s.hits = s.hits[:0]
-	if err := s.Series(batch, block, func(trial int, series []int32) { s.findHits(b, trial, block, series) }); err != nil || len(s.hits) == 0 {
-		return found, err
-	}
-	j, hits := s.newJudge(own, b), s.hits
-	for len(hits) > 0 && len(found.Pulses) < recipe.MostInBlock && found.Rejected < recipe.MostRejected {
-		best := slices.MinFunc(hits, brighter)
-		genuine, err := j.genuine(&best)
-		if err != nil {
-			return found, err
-		}
-		if genuine {
-			s.extend(&best, block)
-			found.Pulses = append(found.Pulses, best)
-			hits = slices.DeleteFunc(hits, func(h Hit) bool { return explains(s.PulseSearch, best, h) })
-		} else {
-			found.Rejected++
-			hits = slices.DeleteFunc(hits, func(h Hit) bool { return repeats(s.PulseSearch, best, h) })
-		}
-	}
-	found.Crowded = len(hits) > 0
-	for i := range found.Pulses {
-		found.Pulses[i].Crowded = found.Crowded
-	}
-	return found, nil
-}
-
 // extend sets how far a pulse goes on, if it may be wider than any boxcar. That is as far
 // as its own can slide, within the block, and keep half of its sum, less half of its width.
 func (s *Searcher) extend(h *Hit, block int64) {
@@ -113,24 +71,6 @@ func (s *Searcher) NoiseHash(block int64) uint64 {
 	}
 	first, _ := s.NeedsUndispersed()
 	return xxh3.Hash(signal.As[byte](s.undispersed[block-first : min(block+recipe.SearchBlock, s.Samples)-first]))
-}
-
-// Unseen returns a bit for each whole slot of a block in which the undispersed series is empty, or lies so far
-// under its baseline that it would cancel a pulse as long as the slot, at the threshold.
-func (s *Searcher) Unseen(block int64) (slots uint64) {
-	const leastDeviations = 7 // which noise never gives
-	first, _ := s.NeedsUndispersed()
-	sunk := -max(s.Sigma, leastDeviations) * s.deviation(len(s.Delays), recipe.SearchSlot)
-	for at := block; at >= 0 && at+recipe.SearchSlot <= min(block+recipe.SearchBlock, s.Samples); at += recipe.SearchSlot {
-		var all, bits int64
-		for _, sum := range s.undispersed[at-first:][:recipe.SearchSlot] {
-			all, bits = all+int64(sum), bits|int64(sum)
-		}
-		if bits == 0 || float64(all) < sunk && !s.ZeroDM {
-			slots |= 1 << ((at - block) / recipe.SearchSlot)
-		}
-	}
-	return slots
 }
 
 // liveChannels counts those that have any level but 0 within the reach of one block.

@@ -15,8 +15,8 @@ import (
 //   - the channels that stand far above their neighbours;
 //   - the band in which it is brightest, if that is a small part of the whole, and shows no dispersion.
 //
-// It is genuine if what is left still passes the threshold, and is half of its sum or more. If it then has the treads of a stair (stairs.go),
-// it must pass the threshold without those too, and without any band that shows no dispersion.
+// It is genuine if what is left still passes the threshold, and is half of its sum or more. It must not then come in steps (arrivals.go).
+// Definition 5 has another test of those (stairs.go).
 
 const (
 	// glareWidths is how many times the widest boxcar glare may be. A slow change of gain then outshines its hits.
@@ -39,6 +39,10 @@ func (w Work) widestGlare() int { return glareWidths * w.Widest }
 type judge struct {
 	*Searcher
 	*boxcars
+	block Work
+	// These have a bit for each strip: that is known to have a train or a stair, that a drifting candidate lit, and that each one lit which may be a stair.
+	trains, drifts uint16
+	doubtful       map[place]uint16
 	// series is the undispersed one, from sample glareFrom on. It is empty if interference is kept.
 	series    []int32
 	glareFrom int64
@@ -50,8 +54,9 @@ type judge struct {
 }
 
 func (s *Searcher) newJudge(block Work, b *boxcars) *judge {
-	j := &judge{Searcher: s, boxcars: b, glares: map[int][]float64{}}
+	j := &judge{Searcher: s, boxcars: b, block: block, glares: map[int][]float64{}}
 	if !s.KeepInterference {
+		j.trains, j.doubtful = s.trainStrips(block), map[place]uint16{}
 		first, _ := s.NeedsUndispersed()
 		from, to := block.NeedsUndispersed()
 		j.series, j.glareFrom = s.undispersed[from-first:to-first], from
@@ -151,7 +156,13 @@ func (j *judge) genuine(h *Hit) (bool, error) {
 		return true, nil
 	}
 	sums, least := withoutOutliers(j.sums, outlierDeviations*j.deviation(1, int(h.Width))), j.least[slices.Index(j.widths, int(h.Width))]
-	return j.outlasts(*h, sums, max(least, h.Sum/2), j.live/widestBand) && (!j.clearTreads(*h, sums) || j.outlasts(*h, sums, least, len(sums))), nil
+	switch {
+	case !j.outlasts(*h, sums, max(least, h.Sum/2), j.live/widestBand):
+		return false, nil
+	case j.Thorough:
+		return !j.comesInSteps(*h, sums), nil
+	}
+	return !j.clearTreads(*h, sums) || j.outlasts(*h, sums, least, len(sums)), nil
 }
 
 // outlasts clears a candidate's sums in its brightest band, and then the next, until one shows dispersion or has over so many channels.

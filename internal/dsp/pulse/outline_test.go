@@ -1,12 +1,10 @@
 package pulse
 
 import (
-	"fmt"
 	"math"
 	"slices"
 	"testing"
 
-	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 )
@@ -113,15 +111,19 @@ func TestPulsesAndDriftsAreNeitherStepsNorTrains(t *testing.T) {
 
 func TestWhereTheBaselineIsFarTooHighIsUnseen(t *testing.T) {
 	f := quiet(t, "0:30:2")
-	unseen := func() uint64 {
-		return searcher(Work{f.PulseSearch, f.Batches[0], 4096, 8192}, f.levels(t, 4096), dirty).Unseen(4096)
+	blind := func() Stretches {
+		return searcher(Work{f.PulseSearch, f.Batches[0], 4096, 8192}, f.levels(t, 4096), dirty).Blind(4096)
 	}
-	if slots := unseen(); slots != 0 {
-		t.Errorf("the slots %b of noise are unseen", slots)
+	if got := blind(); got != nil {
+		t.Errorf("the stretches %v of noise are unseen", got)
 	}
 	f.scale(func(_, t int) float64 { return 1 + 0.1*math.Sin(float64(t)*math.Pi/64) })
-	if slots := unseen(); slots != 0xaaaa_aaaa_aaaa_aaaa {
-		t.Errorf("the slots %b are unseen, want the troughs", slots)
+	var troughs Stretches
+	for at := int64(4096 + 64); at < 8192; at += 128 {
+		troughs = append(troughs, recipe.Range[int64]{From: at, To: at + 64})
+	}
+	if got := blind(); !slices.Equal(got, troughs) {
+		t.Errorf("the stretches %v are unseen, want the troughs", got)
 	}
 }
 
@@ -257,9 +259,7 @@ func TestNarrowTrainsThatKeepInStepGiveNoRow(t *testing.T) {
 	f := quiet(t, "0:400:4")
 	f.train(0, 150, 3, 100, 20, 24)
 	f.train(2, 150, 3, 100, 24, 28)
-	var broken error
-	if got, _ := search(t, f.PulseSearch, f.levels(t, 4096), 8, dirty); len(got) > 0 {
-		broken = fmt.Errorf("found %d pulses", len(got))
+	if got := f.table(t); len(got) > 0 {
+		t.Errorf("found %d pulses", len(got))
 	}
-	knownbug.Expect(t, "Trains of impulses that overlap can give a false row", broken)
 }

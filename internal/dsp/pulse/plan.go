@@ -119,8 +119,8 @@ func (w Work) scratchBytes() (bytes int) {
 
 // Memory bounds what a Searcher holds, but for the hits of a block that is full of interference.
 func (w Work) Memory() int64 {
-	const perRow, perUse, perUndispersed, usualHits = 64 + 4*largestGroup, 8, 24, 1 << 20
-	bytes := w.scratchBytes() + 16*w.seriesLength() + usualHits
+	const perRow, perUse, perUndispersed, usualHits = 64 + 4*largestGroup, 8, 28, 1 << 20
+	bytes := w.scratchBytes() + 2*int(w.patchRoom()) + 16*w.seriesLength() + usualHits
 	for group := range Groups(w.PulseSearch) {
 		bytes += perRow*w.mostRows(group) + perUse*(w.Batch.To-w.Batch.From)
 	}

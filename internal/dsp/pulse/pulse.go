@@ -4,8 +4,8 @@
 // trains of impulses (flashes.go, lean.go, trains.go), sparks and dropouts (marks.go). Its power becomes small whole numbers, the
 // levels (levels.go). Every later sum is of integers, so it is the same however the work is cut and whichever
 // kernels run. Levels are summed along each trial DM in two stages (plan.go, series.go). The boxcars of a series that pass
-// the threshold are its hits (block.go). Those that aren't interference (interference.go, stairs.go) are sifted to one for each pulse,
-// first within a block and then over all blocks (sift.go).
+// the threshold are its hits (block.go). Those that aren't interference (interference.go, arrivals.go) are sifted to one for each pulse,
+// first within a block (rounds.go) and then over all blocks (sift.go). Wherever one may have been missed is reported (unseen.go).
 //
 // Channels are numbered from the highest frequency down, and times are samples of the filterbank.
 //
@@ -51,6 +51,9 @@
 // sqrt(nm) / max(n+D, m). A pulse's width here grows, up to 16 widest boxcars each way, as far as a boxcar over half
 // the widest can slide and keep half of its sum, less half its width. Ties go to the narrower, the earlier, and then
 // the lower DM. Each block of each batch is sifted, and then all survivors.
+//
+// Step 8: Rounds. Before that, a block that has rejected a hit is searched up to twice more, with levels of 0 in the undispersed
+// patches that its rejections are blamed on (patches.go). The pulses that this adds have the S/N of what is left.
 package pulse
 
 //go:generate go run ./gen
@@ -87,6 +90,14 @@ func brighter(a, b Hit) int {
 	}
 	return cmp.Or(cmp.Compare(a.Width, b.Width), cmp.Compare(a.Time, b.Time), cmp.Compare(a.Trial, b.Trial))
 }
+
+// place names a hit's boxcar.
+type place struct {
+	time         int64
+	trial, width int32
+}
+
+func (h Hit) place() place { return place{h.Time, h.Trial, h.Width} }
 
 // row returns the hit as a table has it.
 func (h Hit) row(s *recipe.PulseSearch) signal.Pulse {

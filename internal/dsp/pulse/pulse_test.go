@@ -92,7 +92,7 @@ func (f filterbank) scale(gain func(channel, t int) float64) {
 
 // levels makes them so many samples at a time.
 func (f filterbank) levels(t testing.TB, each int64) reference.Levels {
-	l := reference.Levels{Undispersed: make([]int32, f.Samples)}
+	l := reference.Levels{Undispersed: make([]int32, f.Samples), Lost: make([]uint32, f.Samples)}
 	for range f.power {
 		l.Channels = append(l.Channels, make([]int16, f.Samples))
 	}
@@ -132,6 +132,9 @@ func (f filterbank) fillLevels(t testing.TB, l reference.Levels, each int64) {
 		}
 		if err := MakeLevels(g, channels, from, marks[from:to], l.Undispersed[from:to]); err != nil {
 			t.Fatal(err)
+		}
+		for t, loss := range Losses(g, channels, from, marks[from:to]) {
+			l.Lost[from+int64(t)] = uint32(loss)
 		}
 	}
 }
@@ -197,13 +200,21 @@ func searcher(w Work, l reference.Levels, scratch func(int) []byte) *Searcher {
 			copyShared(g.from(c, g.first), g.first, z[from:to], from)
 		}
 	}
-	s.SetUndispersed(0, l.Undispersed)
+	losses := make([]Loss, len(l.Lost))
+	for t, lost := range l.Lost {
+		losses[t] = Loss(lost)
+	}
+	s.SetUndispersed(0, l.Undispersed, losses)
 	return s
 }
 
 // search makes the table with so many blocks in each piece of work. With several, it joins all the batches.
 func search(t testing.TB, s *recipe.PulseSearch, l reference.Levels, blocks int64, scratch func(int) []byte) ([]signal.Pulse, recipe.Unlisted) {
-	var unlisted recipe.Unlisted
+	rows, unlisted, _ := searchAndUnseen(t, s, l, blocks, scratch)
+	return rows, unlisted
+}
+
+func searchAndUnseen(t testing.TB, s *recipe.PulseSearch, l reference.Levels, blocks int64, scratch func(int) []byte) (_ []signal.Pulse, unlisted recipe.Unlisted, unseen Stretches) {
 	sifter, each := NewSifter(s), blocks*recipe.SearchBlock
 	for from := -s.Lead; from < s.Samples; from += each {
 		w := searcher(Work{s, recipe.Batch{To: len(s.DMs)}, from, from + each}, l, scratch)
@@ -217,6 +228,7 @@ func search(t testing.TB, s *recipe.PulseSearch, l reference.Levels, blocks int6
 					t.Fatal(err)
 				}
 				sifter.Add(found.Pulses, from)
+				unseen = slices.Concat(unseen, found.Unseen, w.Blind(block))
 				if unlisted.Rejected += int64(found.Rejected); found.Crowded {
 					unlisted.CrowdedBlocks++
 				}
@@ -225,7 +237,7 @@ func search(t testing.TB, s *recipe.PulseSearch, l reference.Levels, blocks int6
 	}
 	rows, full := sifter.Table()
 	unlisted.Full = full
-	return rows, unlisted
+	return rows, unlisted, recipe.Joined(append(unseen, sifter.TakeUnseen()...), 0)
 }
 
 // awkward returns filterbanks with every kind of trouble, by name.
@@ -326,6 +338,9 @@ func TestLevelsAreTheRoundedOnesOfFloat64(t *testing.T) {
 			each(marker.Add)
 		}
 		marker.Mark()
+		if !slices.EqualFunc(got.Lost, marker.Lost(), func(a, b uint32) bool { return uint32(Loss(a).strips()) == b }) {
+			t.Errorf("%s: other samples are lost than the reference's", name)
+		}
 		each(func(c int, power, weights []float64) {
 			want, _ := marker.UnroundedLevels(c, power, weights)
 			for i, z := range got.Channels[c] {

@@ -19,6 +19,8 @@ type Searcher struct {
 	scratch []int16
 	// undispersed has the sums over all channels, at the samples that the work needs.
 	undispersed []int32
+	// losses has what Losses gave for those samples.
+	losses []Loss
 
 	series, direct []int32
 	totals, excess []int32
@@ -30,7 +32,8 @@ func NewSearcher(w Work, scratch func(bytes int) []byte) *Searcher {
 	n := w.seriesLength()
 	from, to := w.NeedsUndispersed()
 	s := &Searcher{
-		Work: w, groups: make([]group, Groups(w.PulseSearch)), scratch: signal.As[int16](scratch(2*n + w.scratchBytes())), undispersed: make([]int32, to-from),
+		Work: w, groups: make([]group, Groups(w.PulseSearch)), scratch: signal.As[int16](scratch(2*n + w.scratchBytes())),
+		undispersed: make([]int32, to-from), losses: make([]Loss, to-from),
 		series: fft.Aligned[int32](fft.Lanes + n)[fft.Lanes:], direct: fft.Aligned[int32](n),
 		totals: fft.Aligned[int32](fft.Lanes + n)[fft.Lanes-1:], excess: fft.Aligned[int32](recipe.SearchBlock / recipe.SearchSlot * fft.Lanes),
 	}
@@ -64,10 +67,18 @@ func (s *Searcher) SetLevels(group int, first int64, levels []int16) {
 	}
 }
 
-// SetUndispersed takes some of the sums that MakeLevels gave.
-func (s *Searcher) SetUndispersed(first int64, sums []int32) {
+// SetUndispersed takes some of the sums that MakeLevels gave, and what Losses gave for the same samples.
+func (s *Searcher) SetUndispersed(first int64, sums []int32, losses []Loss) {
 	from, _ := s.NeedsUndispersed()
 	copyShared(s.undispersed, from, sums, first)
+	copyShared(s.losses, from, losses, first)
+}
+
+// forgetRows must follow any change of the levels.
+func (s *Searcher) forgetRows() {
+	for i := range s.groups {
+		s.groups[i].madeFor = rowSet{block: -1}
+	}
 }
 
 // copyShared copies the samples that two runs share, given the number of the first in each.

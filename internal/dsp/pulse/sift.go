@@ -54,6 +54,7 @@ type Sifter struct {
 	kept      byTime // those that may still explain another
 	listed    []Hit
 	full      bool
+	unseen    Stretches
 }
 
 // mostBeyond bounds a hit's Before and After.
@@ -68,14 +69,23 @@ func NewSifter(s *recipe.PulseSearch) *Sifter {
 	return &Sifter{search: s, reach: int64(sweep) + int64(2*s.Widest+3*mostBeyond(s)+2*rounding), kept: byTime{}}
 }
 
-// explainedBy reports whether a brighter one of some hits explains h.
-func (s *Sifter) explainedBy(hits byTime, h Hit) bool {
+// explainer returns a brighter one of some hits that explains h, if there is any.
+func (s *Sifter) explainer(hits byTime, h Hit) (_ Hit, found bool) {
 	for key := h.Time/s.reach - 1; key <= h.Time/s.reach+1; key++ {
-		if slices.ContainsFunc(hits[key], func(other Hit) bool { return explains(s.search, other, h) && brighter(other, h) < 0 }) {
-			return true
+		for _, other := range hits[key] {
+			if explains(s.search, other, h) && brighter(other, h) < 0 {
+				return other, true
+			}
 		}
 	}
-	return false
+	return Hit{}, false
+}
+
+// TakeUnseen returns the times of the pulses that were dropped since its last call, and that may have been real.
+func (s *Sifter) TakeUnseen() Stretches {
+	taken := s.unseen
+	s.unseen = nil
+	return taken
 }
 
 // Add takes some more pulses. None that comes later may have a Time before next.
@@ -85,9 +95,15 @@ func (s *Sifter) Add(pulses []Hit, next int64) {
 	undecided, earliest := byTime{}, next
 	s.undecided = nil
 	for _, h := range all {
+		if pulse, explained := s.explainer(s.kept, h); explained {
+			if mayBeAnother(s.search, pulse, h) {
+				s.unseen.add(h.stretch(s.search))
+			}
+			continue
+		}
+		_, rivalled := s.explainer(undecided, h)
 		switch key := h.Time / s.reach; {
-		case s.explainedBy(s.kept, h):
-		case h.Time > next-s.reach || s.explainedBy(undecided, h):
+		case h.Time > next-s.reach || rivalled:
 			s.undecided, undecided[key] = append(s.undecided, h), append(undecided[key], h)
 			earliest = min(earliest, h.Time)
 		default:

@@ -32,8 +32,10 @@ func TestTrainsThatMakeAStairGiveNoRow(t *testing.T) {
 			f.shine(gaussian, at+5*float64(i), 0, 4, 160, 21+6*i, 27+6*i)
 		}
 	}
-	if got := f.table(t); len(got) > 0 {
-		t.Errorf("found %d pulses: %+v", len(got), got)
+	for _, f.Thorough = range []bool{false, true} {
+		if got := f.table(t); len(got) > 0 {
+			t.Errorf("thorough %t: found %d pulses: %+v", f.Thorough, len(got), got)
+		}
 	}
 }
 
@@ -45,8 +47,10 @@ func TestABurstThatDriftsDownTheBandIsNoStair(t *testing.T) {
 			f.shine(gaussian, at+12*float64(i), 2, 8, 100, 10+14*i, 30+14*i)
 		}
 	}
-	if got := f.table(t); len(got) != 3 {
-		t.Errorf("of three bursts it found %+v", got)
+	for _, f.Thorough = range []bool{false, true} {
+		if got := f.table(t); len(got) != 3 {
+			t.Errorf("thorough %t: of three bursts it found %+v", f.Thorough, got)
+		}
 	}
 }
 

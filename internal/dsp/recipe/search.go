@@ -87,6 +87,8 @@ type PulseSearch struct {
 	Strict bool
 	// Faithful is false for the definitions in which a stair of impulses could pass for a pulse, and only a very bright, broad impulse was left out alone.
 	Faithful bool
+	// Thorough is false for the definitions in which a block was searched only once, and a candidate's times of arrival were not measured.
+	Thorough bool
 	// MarksSparks says that bright, undispersed samples are left out.
 	MarksSparks bool
 	// WidestImpulse is the most samples that one may have, in a train that is left out of a part of the band.
@@ -220,6 +222,7 @@ func resolveSearch(args Args, input signal.Meta, response *signal.Meta) (*Recipe
 	}
 	s.Searching, s.Noise, s.Interval = args.Searching, grid.noise(), 1/whole.Rate
 	s.LeastMean, s.Strict, s.Faithful = leastMeanPower(input.Coding), args.Definition >= strictDefinition, args.Definition >= faithfulDefinition
+	s.Thorough = args.Definition >= filledDefinition
 	if err := cmp.Or(s.setDelays(whole, referenceMHz), s.setWidths(whole)); err != nil {
 		return nil, err
 	}

@@ -58,8 +58,10 @@ type Unlisted struct {
 	CrowdedBlocks int64 `json:"crowded_blocks"`
 	// Rejected counts the candidates that were taken for interference. One burst of it can give many.
 	Rejected int64 `json:"rejected"`
-	// Unseen lists the first stretches in which no channel could be searched, or the baseline was far too high, as FROM:TO in seconds from the table's start.
-	Unseen string `json:"unseen,omitempty"`
+	// Unseen lists the stretches in which a pulse may have been missed, as FROM:TO in seconds from the table's start. If they are many,
+	// the nearest are joined. UnseenSeconds is how long they were before that.
+	Unseen        string  `json:"unseen,omitempty"`
+	UnseenSeconds float64 `json:"unseen_seconds,omitempty"`
 	// Warning puts the first two in words. It is empty if the search met no limit.
 	Warning string `json:"warning,omitempty"`
 }

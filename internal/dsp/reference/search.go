@@ -21,6 +21,7 @@ type Search struct {
 
 	mu        sync.Mutex // guards the rest
 	survivors []boxcar
+	cleared   map[[2]int][][]blamed // by a block's first trial and start
 	unlisted  recipe.Unlisted
 }
 
@@ -45,7 +46,7 @@ func byBrightness(a, b boxcar) int {
 
 // NewSearch returns a search that has been given no levels.
 func NewSearch(r *recipe.PulseSearch) *Search {
-	s := &Search{recipe: r, meta: r.Filterbank.Results[0].Meta}
+	s := &Search{recipe: r, meta: r.Filterbank.Results[0].Meta, cleared: map[[2]int][][]blamed{}}
 	s.edges = [2]float64{s.unitDelay(-0.5), s.unitDelay(float64(s.meta.NChan) - 0.5)}
 	return s
 }
@@ -99,18 +100,28 @@ func within[T any](all []T, from, to int) []T {
 	return all[min(max(0, from), len(all)):min(max(0, to), len(all))]
 }
 
-// block is the starts from one on, at the trials of one batch.
+// block is the starts from one on, at the trials of one batch. It counts samples from its origin, so that it can copy its levels cheaply.
 type block struct {
 	*Search
-	levels Levels
-	batch  recipe.Batch
-	start  int
-	live   int // channels
+	levels        Levels
+	batch         recipe.Batch
+	origin, start int
+	live          int // channels
+	// These say which strips are known to have trains, which a hit with steps has lit, and which each hit lit that may be a stair.
+	trains, drifts [16]bool
+	doubtful       map[[3]int][]int
+	// cleared has the patches that followed each round.
+	cleared [][]blamed
 }
 
 func (s *Search) newBlock(l Levels, batch recipe.Batch, start int) *block {
-	b := &block{Search: s, levels: l, batch: batch, start: start}
-	for channel, z := range l.Channels {
+	origin := max(0, start-4*s.recipe.Widest-2)
+	own := Levels{Undispersed: within(l.Undispersed, origin, math.MaxInt), Lost: within(l.Lost, origin, math.MaxInt)}
+	for _, z := range l.Channels {
+		own.Channels = append(own.Channels, z[origin:])
+	}
+	b := &block{Search: s, levels: own, batch: batch, origin: origin, start: start - origin}
+	for channel, z := range own.Channels {
 		from, to := b.reach(channel)
 		if slices.ContainsFunc(within(z, from, to), func(z int16) bool { return z != 0 }) {
 			b.live++
@@ -253,7 +264,13 @@ func (b *block) isInterference(h boxcar, glare map[int]float64) bool {
 			kept[channel] = sum
 		}
 	}
-	return b.fades(h, kept, max(h.least, h.sum/2), b.live/2) || b.clearTreads(h, kept) && b.fades(h, kept, h.least, len(kept))
+	if b.fades(h, kept, max(h.least, h.sum/2), b.live/2) {
+		return true
+	}
+	if b.recipe.Thorough {
+		return b.comesInSteps(h, kept)
+	}
+	return b.clearTreads(h, kept) && b.fades(h, kept, h.least, len(kept))
 }
 
 // fades reports whether a hit's sums fall under some least, as its undispersed bands of up to so many channels are cleared.
@@ -356,8 +373,8 @@ func (s *Search) explains(bright, faint boxcar, interference bool) bool {
 
 // sift keeps the brightest of some sorted hits, drops those that it explains, and repeats. It stops
 // at so many pulses, or at so many that reject refuses, and reports whether any hits were left.
-func (s *Search) sift(hits []boxcar, most int, reject func(*boxcar) bool) (pulses []boxcar, rejected int, crowded bool) {
-	for len(hits) > 0 && len(pulses) < most && rejected < recipe.MostRejected {
+func (s *Search) sift(hits []boxcar, most, mostRejected int, reject func(*boxcar) bool) (pulses []boxcar, rejected int, crowded bool) {
+	for len(hits) > 0 && len(pulses) < most && rejected < mostRejected {
 		best := hits[0]
 		interference := reject(&best)
 		if interference {
@@ -376,29 +393,16 @@ func (s *Search) Add(ctx context.Context, coherent int, l Levels) error {
 	blocks := int(s.recipe.Lead+s.meta.Samples+recipe.SearchBlock-1) / recipe.SearchBlock
 	return parallel(ctx, blocks*len(batches), runtime.GOMAXPROCS(0), func(_ context.Context, i int) error {
 		b := s.newBlock(l, batches[i/blocks], i%blocks*recipe.SearchBlock-int(s.recipe.Lead))
-		glares := map[int]map[int]float64{}
-		glare := func(widths int) map[int]float64 {
-			if glares[widths] == nil {
-				glares[widths] = b.glare(widths)
-			}
-			return glares[widths]
-		}
-		pulses, rejected, crowded := s.sift(b.hits(), recipe.MostInBlock, func(h *boxcar) bool {
-			h.giant = b.isGiant(*h)
-			if !s.recipe.KeepInterference && b.isInterference(*h, glare(b.rivalWidths(*h))) {
-				return true
-			}
-			h.before, h.after = b.goesOn(*h, -1), b.goesOn(*h, 1)
-			return false
-		})
+		pulses, rejected, crowded := b.search()
 		s.mu.Lock()
 		defer s.mu.Unlock()
+		s.cleared[[2]int{b.batch.From, b.origin + b.start}] = b.cleared
 		s.unlisted.Rejected += int64(rejected)
 		if crowded {
 			s.unlisted.CrowdedBlocks++
 		}
 		for _, p := range pulses {
-			p.crowded = crowded
+			p.start, p.crowded = b.origin+p.start, crowded
 			s.survivors = append(s.survivors, p)
 		}
 		return nil
@@ -412,7 +416,7 @@ func (s *Search) time(b boxcar) float64 {
 
 // pulses sifts the survivors of all blocks, and returns those within the selected time, the brightest first.
 func (s *Search) pulses() []boxcar {
-	pulses, _, _ := s.sift(slices.SortedFunc(slices.Values(s.survivors), byBrightness), math.MaxInt, func(*boxcar) bool { return false })
+	pulses, _, _ := s.sift(slices.SortedFunc(slices.Values(s.survivors), byBrightness), math.MaxInt, math.MaxInt, func(*boxcar) bool { return false })
 	return slices.DeleteFunc(pulses, func(b boxcar) bool { return s.time(b) < s.recipe.Listed.From || s.time(b) >= s.recipe.Listed.To })
 }
 

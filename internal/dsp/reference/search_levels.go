@@ -17,6 +17,8 @@ type Levels struct {
 	Channels [][]int16
 	// Undispersed has their sum at each time, from before any mean was subtracted.
 	Undispersed []int32
+	// Lost has a bit for each strip of the band that has lost each sample to blanks or marks.
+	Lost []uint32
 }
 
 // cellNoise describes one cell of one channel.
@@ -159,6 +161,7 @@ func searchLevels(ctx context.Context, s *recipe.PulseSearch, coherent int, inpu
 	if err != nil {
 		return l, err
 	}
+	l.Lost = marker.Lost()
 	for cell, c := range marker.grid {
 		from, to := c.from, c.to
 		var levels [][]int16

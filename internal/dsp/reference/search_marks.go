@@ -131,6 +131,24 @@ func (m *Marker) unmarked(channel int, weights []float64) []float64 {
 	return weights
 }
 
+// Lost returns Levels.Lost.
+func (m *Marker) Lost() []uint32 {
+	lost := make([]uint32, m.search.Samples)
+	for strip, samples := range m.outliner.blanks {
+		for _, t := range samples {
+			lost[t] |= 1 << strip
+		}
+	}
+	for _, d := range m.disturbed {
+		for channel := range d.part {
+			for _, t := range d.marked {
+				lost[t] |= 1 << m.outliner.strip(channel)
+			}
+		}
+	}
+	return lost
+}
+
 // withoutPeaks returns the weights by which a channel's noise is measured.
 func (m *Marker) withoutPeaks(channel int, power, weights []float64) []float64 {
 	faded := slices.Clone(weights)

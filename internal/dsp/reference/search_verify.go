@@ -72,21 +72,30 @@ func (s *Search) boxcarOf(row signal.Pulse) (b boxcar, ok bool) {
 }
 
 // sumAgain returns how far a stored pulse's S/N is from that of its boxcar in some levels, if they are those
-// of its coherent DM. It also sets the pulse's threshold and extent.
+// of its coherent DM. Any round may have found it. It also sets the pulse's threshold and extent.
 func (s *Search) sumAgain(pulse *boxcar, coherent int, l Levels) float64 {
 	batch := s.recipe.Batches[slices.IndexFunc(s.recipe.Batches, func(b recipe.Batch) bool { return pulse.trial < b.To })]
 	if batch.Coherent != coherent {
 		return 0
 	}
-	b := s.newBlock(l, batch, pulse.start-pulse.start%recipe.SearchBlock)
+	lead := int(s.recipe.Lead)
+	b := s.newBlock(l, batch, (pulse.start+lead)/recipe.SearchBlock*recipe.SearchBlock-lead)
 	if b.live == 0 {
 		return pulse.snr
 	}
 	empty, deviation := b.boxcar(pulse.width)
-	pulse.threshold, pulse.sum = empty.threshold, runningTotals(s.Series(l, pulse.trial, pulse.start, pulse.width))[pulse.width]
-	pulse.before, pulse.after = b.goesOn(*pulse, -1), b.goesOn(*pulse, 1)
-	snr := float64(pulse.sum) / deviation
-	return max(math.Abs(pulse.snr-snr), pulse.threshold-snr)
+	least, own := math.Inf(1), *pulse
+	own.start -= b.origin
+	for _, patches := range slices.Concat([][]blamed{nil}, s.cleared[[2]int{batch.From, b.origin + b.start}]) {
+		b.clear(patches)
+		own.sum = runningTotals(s.Series(b.levels, own.trial, own.start, own.width))[own.width]
+		snr := float64(own.sum) / deviation
+		if off := max(math.Abs(pulse.snr-snr), empty.threshold-snr); off < least {
+			least, pulse.threshold, pulse.sum = off, empty.threshold, own.sum
+			pulse.before, pulse.after = b.goesOn(own, -1), b.goesOn(own, 1)
+		}
+	}
+	return least
 }
 
 // unmatched returns the least change of S/N that would account for a pulse, given the other table. That is the

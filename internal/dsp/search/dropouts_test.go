@@ -172,3 +172,39 @@ func TestASeriesHasAGapWhereNoChannelHasData(t *testing.T) {
 		t.Errorf("the series lack %v s, in %+v", lost, gaps)
 	}
 }
+
+func TestEveryImpulseOfALongTrainLiesInAnUnseenStretch(t *testing.T) {
+	const period, length = 0.0017, 64e-6
+	r := record(4, 2).floats()
+	for at := 0.001; at < 0.52; at += period {
+		r.amplify(at, at+length, 9, 0, 4)
+	}
+	job := r.resolve(t, usual(func(a *recipe.Args) { a.DMRange = "0:2:0.25" }))
+	unlisted, err := search.Report(job, r.run(t, job, flow.Shape{Tasks: 16, TaskMemory: 64 << 20}).Proofs)
+	check(t, err)
+	var stretches []recipe.Range[float64]
+	for text := range strings.SplitSeq(unlisted.Unseen, ",") {
+		var one recipe.Range[float64]
+		_, err := fmt.Sscanf(text, "%f:%f", &one.From, &one.To)
+		check(t, err)
+		stretches = append(stretches, one)
+	}
+	for at := 0.001 + length/2; at < 0.52; at += period {
+		if !slices.ContainsFunc(stretches, func(s recipe.Range[float64]) bool { return s.From < at && at < s.To }) {
+			t.Fatalf("%.4f s is not in %s", at, unlisted.Unseen)
+		}
+	}
+	if share := unlisted.UnseenSeconds / seconds; len(stretches) != 256 || share < length/period || share > 0.5 {
+		t.Errorf("%d stretches are listed, and %.2f of the time is unseen", len(stretches), share)
+	}
+}
+
+func TestABurstThatCrossesANarrowSparkIsListedAndVerified(t *testing.T) {
+	faint := burst{0.2621, 71, 1e-3, 0.5}
+	r := record(32, 2, faint).floats()
+	r.amplify(0.2615, 0.2625, 6, 15, 17)
+	job := r.resolve(t, usual(func(a *recipe.Args) { a.Channels, a.Average, a.DMRange, a.CoherentStep = 32, 4, "0:100:1", 200 }))
+	table := r.run(t, job, usualShape).Results[0]
+	r.expect(t, table, faint)
+	check(t, r.verify(t, job, table))
+}

@@ -9,7 +9,7 @@ import (
 )
 
 // A task of the level stage cuts its stretch into slabs. For each slab in turn it keeps a tile
-// with the levels of each group of channels (narrow.go), and then one with the sums over all channels.
+// with the levels of each group of channels (narrow.go), and then one with the sums over all channels, and their pulse.Losses if they have any.
 const slabSamples = 2048
 
 func (p *program) levelNeeds(task int) []flow.Need {
@@ -21,7 +21,7 @@ func (p *program) describeLevel() flow.Stage {
 	channels := int64(p.channels())
 	s := flow.Stage{Name: "level", Tasks: p.regions.TimeCuts * p.coherentDMs(), FetchBytes: 4 * p.allSamples(), KeepBytes: (2*channels + 4) * (p.allSamples() / channels)}
 	s.Seconds = secondsPerByte * float64(s.FetchBytes+s.KeepBytes)
-	s.Memory = p.powerBytes() + 4*(channels+2)*p.longestStretch() + p.measuredAround(1, momentsBytes+quietBytes)
+	s.Memory = p.powerBytes() + 4*(channels+4)*p.longestStretch() + p.measuredAround(1, momentsBytes+quietBytes)
 	return p.along(s, p.longestStretch())
 }
 
@@ -55,6 +55,7 @@ func (p *program) level(ctx context.Context, t flow.Task, env flow.Env) error {
 		made, room = append(made, room[:size]), room[(size+63)&^63:]
 	}
 	slab := make([]pulse.Channel, len(channels))
+	losses := make([][]pulse.Loss, len(made))
 	for at, tiles := from, made; at < to; at, tiles = at+slabSamples, tiles[groups+1:] {
 		n := min(slabSamples, to-at)
 		for i, c := range channels {
@@ -64,15 +65,19 @@ func (p *program) level(ctx context.Context, t flow.Task, env flow.Env) error {
 		if err := pulse.MakeLevels(g, slab, at, own.marks[at-from:][:n], signal.As[int32](tiles[groups])); err != nil {
 			return err
 		}
+		losses[len(made)-len(tiles)+groups] = pulse.Losses(g, slab, at, own.marks[at-from:][:n])
 	}
 	for i, levels := range made {
+		sizes[i] += 4 * len(losses[i])
 		if i%(groups+1) < groups {
 			sizes[i] = keptSize(levels)
 		}
 	}
 	tiles, seal := p.keep(t, env, sizes...)
 	for i, tile := range tiles {
-		narrow(tile, made[i])
+		kept := len(tile) - 4*len(losses[i])
+		narrow(tile[:kept], made[i])
+		copy(recordsIn[pulse.Loss](tile[kept:]), losses[i])
 	}
 	seal()
 	return nil

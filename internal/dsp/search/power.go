@@ -18,7 +18,7 @@ const (
 
 const momentsBytes = int(unsafe.Sizeof(pulse.Moments{}))
 
-func recordsIn[T pulse.Moments | pulse.Quiet | pulse.Cell | pulse.Point | uint16](tile []byte) []T {
+func recordsIn[T pulse.Moments | pulse.Quiet | pulse.Cell | pulse.Point | pulse.Loss | uint16](tile []byte) []T {
 	var record T
 	return unsafe.Slice((*T)(unsafe.Pointer(unsafe.SliceData(tile))), len(tile)/int(unsafe.Sizeof(record)))
 }

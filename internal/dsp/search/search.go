@@ -17,13 +17,13 @@ import (
 // It has up to usualBatches, which would otherwise each fetch the same levels.
 const usualBlocks, usualLevels, usualBatches = 8, 1 << 24, 16
 
-// tally begins the tile of such a task, and its pulses follow. A word of unseen slots for each block ends it.
+// tally begins the tile of such a task. Its pulses follow, and then its unseen stretches.
 type tally struct {
-	Blocks, Pulses, Rejected, Crowded int64
-	NoiseHash                         uint64 // the sum of its blocks'
+	Blocks, Pulses, Unseen, Rejected, Crowded int64
+	NoiseHash                                 uint64 // the sum of its blocks'
 }
 
-var tallyBytes, hitBytes = int64(binary.Size(tally{})), int64(binary.Size(pulse.Hit{}))
+var tallyBytes, hitBytes, stretchBytes = int64(binary.Size(tally{})), int64(binary.Size(pulse.Hit{})), int64(binary.Size(recipe.Range[int64]{}))
 
 func (p *program) blocks() int64 { return fft.CeilDiv(p.Lead+p.Samples, recipe.SearchBlock) }
 
@@ -107,7 +107,7 @@ func (p *program) slabBytes() int { return 2 * slabSamples * pulse.GroupSize(p.P
 
 // mostFoundBytes bounds a task's tile.
 func (p *program) mostFoundBytes() int64 {
-	return proof.SealBytes + tallyBytes + p.taskSamples/recipe.SearchBlock*(recipe.MostInBlock*hitBytes+8)
+	return proof.SealBytes + tallyBytes + p.taskSamples/recipe.SearchBlock*(recipe.MostInBlock*hitBytes+unseenInBlock*stretchBytes)
 }
 
 func (p *program) searchNeeds(task int) []flow.Need {
@@ -126,18 +126,18 @@ func (p *program) search(ctx context.Context, t flow.Task, env flow.Env) error {
 	}
 	var all tally
 	var pulses []pulse.Hit
-	var slots []byte
+	var unseen pulse.Stretches
 	for block := searcher.From; block < searcher.To; block += recipe.SearchBlock {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		slots = binary.LittleEndian.AppendUint64(slots, searcher.Unseen(block))
+		unseen = append(unseen, searcher.Blind(block)...)
 		for _, batch := range p.bundleOf(t.Index) {
 			found, err := searcher.Search(batch, block)
 			if err != nil {
 				return err
 			}
-			pulses = append(pulses, found.Pulses...)
+			pulses, unseen = append(pulses, found.Pulses...), recipe.Joined(append(unseen, found.Unseen...), 0)
 			all.Blocks++
 			all.NoiseHash += searcher.NoiseHash(block)
 			all.Rejected += int64(found.Rejected)
@@ -146,15 +146,19 @@ func (p *program) search(ctx context.Context, t flow.Task, env flow.Env) error {
 			}
 		}
 	}
-	all.Pulses = int64(len(pulses))
-	tiles, seal := p.keep(t, env, int(tallyBytes+all.Pulses*hitBytes)+len(slots))
+	unseen = unseen.Coarsened(unseenInBlock * int(p.taskSamples/recipe.SearchBlock))
+	all.Pulses, all.Unseen = int64(len(pulses)), int64(len(unseen))
+	tiles, seal := p.keep(t, env, int(tallyBytes+all.Pulses*hitBytes+all.Unseen*stretchBytes))
 	defer seal()
-	copy(tiles[0][len(tiles[0])-len(slots):], slots)
-	if _, err := binary.Encode(tiles[0], binary.LittleEndian, all); err != nil {
-		return err
+	rest := tiles[0]
+	for _, part := range []any{all, pulses, unseen} {
+		n, err := binary.Encode(rest, binary.LittleEndian, part)
+		if err != nil {
+			return err
+		}
+		rest = rest[n:]
 	}
-	_, err = binary.Encode(tiles[0][tallyBytes:], binary.LittleEndian, pulses)
-	return err
+	return nil
 }
 
 // fetchLevels returns a searcher that has all the levels for some work. Each group is fetched at its own delays.
@@ -190,7 +194,8 @@ func (p *program) fetchLevels(ctx context.Context, env flow.Env, w pulse.Work) (
 			widen(signal.As[byte](levels), tile)
 			searcher.SetLevels(group, slabs[i].From, levels)
 		} else {
-			searcher.SetUndispersed(slabs[i].From, signal.As[int32](tile))
+			sums := 4 * (slabs[i].To - slabs[i].From)
+			searcher.SetUndispersed(slabs[i].From, signal.As[int32](tile[:sums]), recordsIn[pulse.Loss](tile[sums:]))
 		}
 	}
 	return searcher, nil

@@ -33,7 +33,7 @@ func (p *program) sift(ctx context.Context, env flow.Env) (flow.Proof, error) {
 	var unlisted recipe.Unlisted
 	var blocks int64
 	var noiseHash uint64
-	var blind unseen
+	blind := unseen{search: p.PulseSearch}
 	sifter, tasks, together := pulse.NewSifter(p.PulseSearch), p.stages[p.searchStage].Tasks, int(max(1, siftedAtOnce/p.mostFoundBytes()))
 	for first := 0; first < tasks; first += together {
 		var parts []flow.Part
@@ -45,30 +45,30 @@ func (p *program) sift(ctx context.Context, env flow.Env) (flow.Proof, error) {
 			return nil, err
 		}
 		var pulses []pulse.Hit
-		for i, tile := range tiles {
-			t, some, err := decodeFindings(tile)
+		for _, tile := range tiles {
+			t, some, stretches, err := decodeFindings(tile)
 			if err != nil {
 				return nil, err
 			}
 			pulses = append(pulses, some...)
-			if slots := tile[tallyBytes+t.Pulses*hitBytes:]; (first+i)%len(p.bundles) == 0 { // the lowest DMs stand for all
-				for block := p.work(first + i).From; len(slots) > 0; block, slots = block+recipe.SearchBlock, slots[8:] {
-					blind.add(p.PulseSearch, block, binary.LittleEndian.Uint64(slots))
-				}
-			}
+			blind.add(stretches)
 			blocks += t.Blocks
 			noiseHash += t.NoiseHash
 			unlisted.Rejected += t.Rejected
 			unlisted.CrowdedBlocks += t.Crowded
 		}
 		sifter.Add(pulses, p.work(first+together).From)
+		blind.add(sifter.TakeUnseen())
+		blind.closeBefore(p.work(first+together).From - p.Lead - recipe.SearchBlock)
 		env.Free()
 	}
 	if want := p.blocks() * int64(len(p.Batches)); blocks != want {
 		return nil, proof.Failed("%d blocks were searched, of %d", blocks, want)
 	}
 	rows, full := sifter.Table()
-	unlisted.Full, unlisted.Unseen = full, blind.text(p.PulseSearch)
+	blind.add(sifter.TakeUnseen())
+	unlisted.Full = full
+	unlisted.Unseen, unlisted.UnseenSeconds = blind.report()
 	unlisted.Warn(p.Most)
 	table := env.Scratch(p.tableBytes())
 	signal.EncodePulses(signal.As[float32](table), rows)
@@ -86,12 +86,15 @@ func (p *program) sift(ctx context.Context, env flow.Env) (flow.Proof, error) {
 }
 
 // decodeFindings reads the tile of a task of the search stage.
-func decodeFindings(tile []byte) (t tally, pulses []pulse.Hit, err error) {
-	if _, err = binary.Decode(tile, binary.LittleEndian, &t); err == nil {
-		pulses = make([]pulse.Hit, t.Pulses)
-		_, err = binary.Decode(tile[tallyBytes:], binary.LittleEndian, pulses)
+func decodeFindings(tile []byte) (t tally, pulses []pulse.Hit, unseen pulse.Stretches, err error) {
+	if _, err = binary.Decode(tile, binary.LittleEndian, &t); err != nil {
+		return t, nil, nil, err
 	}
-	return t, pulses, err
+	pulses, unseen = make([]pulse.Hit, t.Pulses), make(pulse.Stretches, t.Unseen)
+	if _, err = binary.Decode(tile[tallyBytes:], binary.LittleEndian, pulses); err == nil {
+		_, err = binary.Decode(tile[tallyBytes+t.Pulses*hitBytes:], binary.LittleEndian, unseen)
+	}
+	return t, pulses, unseen, err
 }
 
 // Report says what a job left out of its table, given its proofs. It is nil unless the job lists pulses.

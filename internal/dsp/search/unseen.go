@@ -2,36 +2,51 @@ package search
 
 import (
 	"fmt"
-	"math/bits"
+	"math"
+	"sort"
 	"strings"
 
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/pulse"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 )
 
-// mostUnseen bounds the stretches that a table's record lists.
-const mostUnseen = 16
+// A table's record lists up to mostUnseen stretches, and a task's tile up to unseenInBlock for each of its blocks.
+const mostUnseen, unseenInBlock = 256, 64
 
-// unseen has, in order and apart, the first of the selected stretches that the search could not see.
-type unseen []recipe.Range[int64]
+// unseen gathers the selected stretches in which a search may have missed a pulse. Its memory doesn't grow with the signal.
+type unseen struct {
+	search *recipe.PulseSearch
+	// open has those that later ones may still overlap. The others are counted in samples, and then joined until they are few.
+	open, closed pulse.Stretches
+	samples      int64
+}
 
-// add takes the pulse.Searcher.Unseen of a block, given its first sample.
-func (u *unseen) add(s *recipe.PulseSearch, block int64, slots uint64) {
-	for ; slots != 0 && len(*u) <= mostUnseen; slots &= slots - 1 {
-		from := block + int64(bits.TrailingZeros64(slots))*recipe.SearchSlot
-		if slot := (recipe.Range[int64]{From: max(from, s.Stored.From), To: min(from+recipe.SearchSlot, s.Stored.To)}); slot.From < slot.To {
-			*u = recipe.Joined(append(*u, slot), 0)
+func (u *unseen) add(some pulse.Stretches) {
+	for _, r := range some {
+		r.From, r.To = max(r.From, u.search.Stored.From), min(r.To, u.search.Stored.To)
+		if r.From < r.To {
+			u.open = append(u.open, r)
 		}
 	}
 }
 
-// text returns Unlisted.Unseen.
-func (u unseen) text(s *recipe.PulseSearch) string {
+// closeBefore counts those that end before a sample.
+func (u *unseen) closeBefore(sample int64) {
+	u.open = recipe.Joined(u.open, 0)
+	n := sort.Search(len(u.open), func(i int) bool { return u.open[i].To >= sample })
+	for _, r := range u.open[:n] {
+		u.samples += r.To - r.From
+	}
+	u.closed, u.open = append(u.closed, u.open[:n]...).Coarsened(mostUnseen), u.open[n:]
+}
+
+// report returns Unlisted.Unseen and Unlisted.UnseenSeconds.
+func (u *unseen) report() (text string, seconds float64) {
+	u.closeBefore(math.MaxInt64)
+	s := u.search
 	var all []string
-	for _, r := range u {
+	for _, r := range u.closed {
 		all = append(all, fmt.Sprintf("%.6f:%.6f", float64(r.From-s.Stored.From)*s.Interval, float64(r.To-s.Stored.From)*s.Interval))
 	}
-	if len(all) > mostUnseen {
-		all[mostUnseen] = "..."
-	}
-	return strings.Join(all, ",")
+	return strings.Join(all, ","), float64(min(u.samples, s.Stored.To-s.Stored.From)) * s.Interval
 }
