@@ -140,7 +140,7 @@ func TestBurstsInCleanNoiseLeaveNothingUnseen(t *testing.T) {
 func TestACellWhoseNoiseIsSwollenIsUnseen(t *testing.T) {
 	t.Parallel()
 	s := newSky(t, 1)
-	s.scale(func(c, t int) float64 {
+	s.scale(func(_, t int) float64 {
 		if t >= 4096 && s.random.IntN(20) == 0 {
 			return 4
 		}

@@ -139,7 +139,8 @@ func (b *block) comesInSteps(h boxcar, sums []int) bool {
 	delay, time := stat.Mean(a.delays, a.weights), stat.Mean(a.times, a.weights)
 	var spread, dm float64
 	for i, weight := range a.weights {
-		spread, dm = spread+weight*math.Pow(a.delays[i]-delay, 2), dm+weight*(a.delays[i]-delay)*(a.times[i]-time)
+		off := a.delays[i] - delay
+		spread, dm = spread+weight*off*off, dm+weight*off*(a.times[i]-time)
 	}
 	var sloping []float64
 	for halvings := range 6 {

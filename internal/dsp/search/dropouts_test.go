@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"gonum.org/v1/gonum/floats"
@@ -183,19 +184,20 @@ func TestEveryImpulseOfALongTrainLiesInAnUnseenStretch(t *testing.T) {
 	unlisted, err := search.Report(job, r.run(t, job, flow.Shape{Tasks: 16, TaskMemory: 64 << 20}).Proofs)
 	check(t, err)
 	var stretches []recipe.Range[float64]
+	var listed float64
 	for text := range strings.SplitSeq(unlisted.Unseen, ",") {
 		var one recipe.Range[float64]
 		_, err := fmt.Sscanf(text, "%f:%f", &one.From, &one.To)
 		check(t, err)
-		stretches = append(stretches, one)
+		stretches, listed = append(stretches, one), listed+one.To-one.From
 	}
 	for at := 0.001 + length/2; at < 0.52; at += period {
 		if !slices.ContainsFunc(stretches, func(s recipe.Range[float64]) bool { return s.From < at && at < s.To }) {
 			t.Fatalf("%.4f s is not in %s", at, unlisted.Unseen)
 		}
 	}
-	if share := unlisted.UnseenSeconds / seconds; len(stretches) != 256 || share < length/period || share > 0.5 {
-		t.Errorf("%d stretches are listed, and %.2f of the time is unseen", len(stretches), share)
+	if got := unlisted.UnseenSeconds; len(stretches) != 256 || got < seconds*length/period || got >= listed {
+		t.Errorf("%d stretches of %.3f s are listed, and %.3f s are unseen", len(stretches), listed, got)
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 )
 
 // A table's record lists up to mostUnseen stretches, and a task's tile up to unseenInBlock for each of its blocks.
-const mostUnseen, unseenInBlock = 256, 64
+const mostUnseen, unseenInBlock = 256, 256
 
 // unseen gathers the selected stretches in which a search may have missed a pulse. Its memory doesn't grow with the signal.
 type unseen struct {
