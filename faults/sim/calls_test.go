@@ -76,7 +76,23 @@ func newMeter(c *cluster) *meter {
 	return m
 }
 
+// outlast holds up a call until the request has had its reply. If that does not come, the request is waiting for the call.
+func (m *meter) outlast() {
+	const patience = 200 * time.Millisecond // less than makes a node send the call again
+	for deadline := time.Now().Add(patience); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+		m.mu.Lock()
+		replied := m.replied
+		m.mu.Unlock()
+		if replied {
+			return
+		}
+	}
+}
+
 func (m *meter) hear(s step, request any) {
+	if s.name == "commit:table.used" { // which is made at the next tick, however soon that is
+		m.outlast()
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	call, account := catalogCall{s.caller, s.name}, &m.bill.upkeep
@@ -88,7 +104,7 @@ func (m *meter) hear(s step, request any) {
 	if call.byCollector() && !repeated { // a node does look for itself now and then, as when its scrubber meets a file that is just going
 		return
 	}
-	if call.node == m.node && !m.replied && call.name != "commit:table.used" { // which is made at the next tick, however soon that is
+	if call.node == m.node && !m.replied {
 		account = &m.bill.own
 	}
 	txn, _ := request.(*pb.TxnRequest)

@@ -45,7 +45,7 @@ func TestSlowMovesOfOneChainTakeTurns(t *testing.T) {
 				move, to := new(slowMove), api.Distribution{OnSegments: []int{node * perNode}}
 				_, err := s.Redistribute(catalog.WithTracer(c.ctx, move), ann, api.RedistributeRequest{Signal: "x", Distribution: to})
 				if tries := move.tries.Load(); err != nil || tries > mostTries {
-					return fmt.Errorf("the move through node %d took %d tries, and ended with %w", node, tries, err)
+					return fmt.Errorf("the move through node %d took %d tries, and ended with %v", node, tries, err) //nolint:errorlint // it may be nil
 				}
 				return nil
 			})
