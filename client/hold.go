@@ -11,12 +11,12 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 )
 
-// A hold is an open call to one node, and a key in that node's session with the catalog. The key outlasts a node that
-// dies, pauses or is cut off by about 20 s. So a hold moves on to the next node well within that time, and at once if
-// its call ends. The old call stays open until the new one has been answered.
+// A call to one node holds a version by a key in that node's session with the catalog. The key outlasts a node that dies,
+// pauses or is cut off by about 20 s. So a hold that lasts has calls to two nodes, and renews one after the other well within
+// that time, or at once if the last has ended. A renewal on the same node shares its key, and so costs the catalog no write.
 const (
-	holdMoves = 5 * time.Second
-	// holdRetry is the least time between two tries at a move.
+	holdRenewal = 5 * time.Second
+	// holdRetry is the least time between two tries at a renewal.
 	holdRetry = 250 * time.Millisecond
 )
 
@@ -44,7 +44,7 @@ func (c *Client) Hold(ctx context.Context, ref Ref) (held context.Context, relea
 		release()
 		return ctx, release, err
 	}
-	go c.keepMoving(life, h)
+	go c.keepRenewing(life, h)
 	return context.WithValue(ctx, heldKey(h.ref), true), release, nil
 }
 
@@ -72,25 +72,31 @@ func (c *Client) takeHold(ctx context.Context, preferred int, ref Ref, more stri
 	return h, err
 }
 
-// keepMoving moves a hold from node to node, until ctx ends or the client is closed.
+// keepRenewing replaces the older of a hold's calls, again and again, until ctx ends or the client is closed.
 // It outlasts any failure, since a reader that has lost its version hears of that from its next read.
-func (c *Client) keepMoving(ctx context.Context, h hold) {
-	defer func() { h.hangUp() }()
+func (c *Client) keepRenewing(ctx context.Context, newer hold) {
+	older := hold{node: newer.node, hangUp: func() {}}
+	defer func() {
+		older.hangUp()
+		newer.hangUp()
+	}()
 	for {
 		select {
 		case <-c.life.Done():
 			return
-		case <-h.ended:
-		case <-time.After(holdMoves):
+		case <-newer.ended:
+		case <-time.After(holdRenewal):
 		}
 		if ctx.Err() != nil {
 			return
 		}
-		nodes := c.nodes()
-		next, err := c.takeHold(ctx, nodes[(slices.Index(nodes, h.node)+1)%len(nodes)], h.ref, "&held=true")
-		if err == nil {
-			h.hangUp()
-			h = next
+		node := older.node
+		if nodes := c.nodes(); node == newer.node {
+			node = nodes[(slices.Index(nodes, node)+1)%len(nodes)]
+		}
+		if next, err := c.takeHold(ctx, node, newer.ref, "&held=true"); err == nil {
+			older.hangUp()
+			older, newer = newer, next
 		}
 		sleep.For(ctx, holdRetry)
 	}

@@ -188,7 +188,7 @@ func (f *dumpFolder) setAsideUndone(files []dumpFile) {
 		if err := moveDump(file.path, aside); err != nil {
 			f.failures = append(f.failures, fmt.Errorf("%s has been dropped, and its dump would be loaded in place of that of %s: %w", file.Ref, latest, err))
 		} else {
-			fmt.Fprintf(os.Stderr, "note: %s has been dropped, and the latest version is %s, so its dump is now %s\n", file.Ref, latest, aside)
+			fmt.Fprintf(os.Stderr, "note: %s is no longer listed, and the latest version is %s, so its dump is now %s\n", file.Ref, latest, aside)
 		}
 	}
 }

@@ -1,4 +1,4 @@
-"""A hold moves from node to node, so that none of them can take it along."""
+"""A hold is renewed on two nodes, so that neither can take it along."""
 
 import queue
 import socket
@@ -10,7 +10,7 @@ from chirpdb.hold import holding
 
 
 @pytest.mark.parametrize("why", ["in its turn", "as its call breaks"])
-def test_a_hold_of_a_purged_version_moves_on(db, name, monkeypatch, why):
+def test_a_hold_of_a_purged_version_is_renewed(db, name, monkeypatch, why):
     cluster, calls = db._cluster, queue.SimpleQueue()
     signal, take = db.ingest(name, [1, 2]), cluster.connections.hold
 
@@ -19,18 +19,16 @@ def test_a_hold_of_a_purged_version_moves_on(db, name, monkeypatch, why):
         return call
 
     monkeypatch.setattr(cluster.connections, "hold", hold)
-    monkeypatch.setattr(chirpdb.hold, "MOVES", 0.01 if why == "in its turn" else 3600)
+    monkeypatch.setattr(chirpdb.hold, "RENEWAL", 0.01 if why == "in its turn" else 3600)
     with holding(cluster, signal.ref):
         db.drop(name, purge=True)
         while calls.qsize() > 1:
             calls.get()
-        addresses = set()
-        for _ in range(20):
+        addresses = []
+        while len(addresses) < 4 or len(set(addresses)) < 2 and len(addresses) < 40:  # a busy node is passed over
             address, call = calls.get(timeout=60)
-            addresses.add(address)
-            if len(addresses) == 3:
-                break
+            addresses.append(address)
             if why == "as its call breaks":
                 socket.socket.shutdown(call, socket.SHUT_RD)
-        assert len(addresses) == 3
+        assert len(set(addresses)) >= 2
         assert cluster.call("GET", "/v1/gaps", name=signal.ref, held="true") == {"gaps": []}

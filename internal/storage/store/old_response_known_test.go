@@ -69,6 +69,20 @@ func TestAResultThatAnEarlierUpgradeLeftPublicEscapesNoEmbargoThroughAResponse(t
 	})
 }
 
+func TestAnArchivedResultThatAnEarlierUpgradeLeftPublicLoadsWithheld(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		c, _, _ := withOldResponse(t, true)
+		c.upgradeWithout("filtered", "response")
+		c.unwithhold("heir")
+		head, pieces := c.dumpHere("heir")
+		head.Release = "0.4.0.dev1"
+		c.purge("heir")
+		c.loadWith(ann, api.LoadOptions{}, head, pieces)
+		c.expectReaders(eve, map[string]bool{"heir": false})
+		c.expectReaders(ann, map[string]bool{"heir": true})
+	})
+}
+
 func TestAResultEscapesNoEmbargoThroughAResponseThatHadItsInputsName(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		c, dumps, pieces := withOldResponse(t, true)

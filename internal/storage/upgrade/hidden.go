@@ -3,11 +3,14 @@ package upgrade
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/shelf"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/access"
@@ -77,6 +80,13 @@ func lineageOf(id string) string {
 	return id
 }
 
+func lineagesOf(ids []string) (lineages []string) {
+	for _, id := range ids {
+		lineages = append(lineages, lineageOf(id))
+	}
+	return lineages
+}
+
 // readLineagesAgain returns what doubtOfResponses needs, or nil if format 1 left no signal. It also returns the untraced IDs.
 func (u *Upgrader) readLineagesAgain(ctx context.Context) (_ *inference, untraced shelf.Map[bool], err error) {
 	s, anyOld := u.shelf, false
@@ -85,7 +95,7 @@ func (u *Upgrader) readLineagesAgain(ctx context.Context) (_ *inference, untrace
 		shelf:     s, newest: shelf.NewMap[*oldVersion](s), copied: shelf.NewMap[bool](s), doubts: shelf.NewMap[string](s), records: shelf.NewMap[access.Record](s),
 	}
 	untraced = shelf.NewMap[bool](s)
-	err = decodeEach(ctx, u, access.RecordPrefix, func(id string, r *access.Record) { anyOld = anyOld || lineageOf(id) != id })
+	err = decodeEach(ctx, u, access.RecordPrefix, func(id string, _ *access.Record) { anyOld = anyOld || lineageOf(id) != id })
 	if err != nil || !anyOld {
 		return nil, untraced, err
 	}
@@ -98,10 +108,7 @@ func (u *Upgrader) readLineagesAgain(ctx context.Context) (_ *inference, untrace
 	}
 	noteVersion := func(_ string, r *version.Record) {
 		v := slimmed(r)
-		v.Lineage, v.Sources = lineageOf(r.ID), make([]string, len(r.Sources))
-		for i, id := range r.Sources {
-			v.Sources[i] = lineageOf(id)
-		}
+		v.Lineage, v.Sources = lineageOf(r.ID), lineagesOf(r.Sources)
 		if other := in.newest.Get(v.Lineage); other == nil || v.Kept || !other.Kept {
 			in.newest.Set(v.Lineage, v)
 		}
@@ -160,4 +167,35 @@ func (u *Upgrader) bindToWithheld(ctx context.Context, a amendment) (amendment, 
 	held, err := edit.Embargoes(ctx, []string{own.Withheld})
 	a.Sources, a.Embargoes = idsOf(append(a.Sources, own.Withheld)), append(a.Embargoes, held...)
 	return a, err
+}
+
+// withholdDumped is withholdHiddenResponses for a result that some release dumped, perhaps before that ran.
+// If its signal had no version left to judge, it is judged now, but only if that release's upgrade overlooked responses.
+func (u *Upgrader) withholdDumped(ctx context.Context, r *version.Record, release string) error {
+	own, err := access.NewEdit(u.versions.Catalog).Get(ctx, r.ID)
+	if err != nil {
+		return err
+	} else if own.Withheld == IDOf(withheldLineage(own.Signal)) {
+		r.Sources = idsOf(append(r.Sources, own.Withheld))
+	}
+	v := slimmed(r)
+	if own.Withheld != "" || own.Project != "" || !own.Chosen().IsZero() || len(v.Inputs) == 0 || !strings.HasPrefix(release, "0.4.0.dev") {
+		return nil
+	}
+	v.Sources = lineagesOf(r.Sources)
+	var kept []string
+	hasInput := false
+	for i, ref := range v.Inputs {
+		input, err := u.versions.LoadRecord(ctx, ref)
+		if err == nil {
+			kept, hasInput = append(kept, input.IDs()...), hasInput || i == 0
+		} else if !errors.Is(err, errs.NotFound) {
+			return err
+		}
+	}
+	hides, err := u.dumpHidesResponse(ctx, v, kept, hasInput)
+	if hides {
+		r.Embargoes = append(r.Embargoes, untracedEmbargo(r))
+	}
+	return err
 }

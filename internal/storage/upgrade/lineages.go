@@ -115,12 +115,9 @@ func (u *Upgrader) UpgradeDump(ctx context.Context, h *dump.Head) error {
 			return err
 		}
 	}
-	if r.Made != nil { // it may have been dumped before an upgrade withheld its signal
-		own, err := access.NewEdit(u.versions.Catalog).Get(ctx, r.ID)
-		if err != nil {
+	if r.Made != nil {
+		if err := u.withholdDumped(ctx, r, h.Release); err != nil {
 			return err
-		} else if own.Withheld == IDOf(withheldLineage(own.Signal)) {
-			r.Sources = idsOf(append(r.Sources, own.Withheld))
 		}
 	}
 	h.Signal, h.IDs, h.Original = r.Signal, r.IDs(), r.Original
@@ -146,7 +143,12 @@ func (u *Upgrader) completeDumped(ctx context.Context, r *version.Record, old *o
 		untraced, err = u.dumpHidesResponse(ctx, old, kept, hasInput)
 	}
 	if r.Sources = idsOf(slices.Concat(r.Sources, kept)); untraced {
-		r.Embargoes = append(r.Embargoes, api.Embargo{Signal: access.UntracedID, Owner: r.Owner, Access: api.Access{Project: cmp.Or(r.Project, api.OwnerOnly)}})
+		r.Embargoes = append(r.Embargoes, untracedEmbargo(r))
 	}
 	return err
+}
+
+// untracedEmbargo returns the one for which a result's load is to make an untraced ID.
+func untracedEmbargo(r *version.Record) api.Embargo {
+	return api.Embargo{Signal: access.UntracedID, Owner: r.Owner, Access: api.Access{Project: cmp.Or(r.Project, api.OwnerOnly)}}
 }

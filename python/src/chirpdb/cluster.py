@@ -188,11 +188,9 @@ class Cluster:
             f"no node answers ({silence}): check the cluster with `chirpdb cluster status`"
         )
 
-    def node_after(self, address: str) -> int:
-        """Return the node that follows the one with an address, in a ring of them all."""
-        addresses = self._addresses  # another thread may replace them
-        last = next((node for node, at in addresses.items() if at == address), -1)
-        return min(addresses, key=lambda node: (node <= last, node))
+    def node_at(self, address: str) -> int:
+        """Return the node that has an address, or -1 if it has just been removed."""
+        return next((node for node, at in self._addresses.items() if at == address), -1)
 
     def _any_answering(self, nodes: Set[int]) -> int | None:
         """Ask many nodes at once, since most of those in an old user's directory may have been retired."""
