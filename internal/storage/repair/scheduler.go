@@ -173,10 +173,10 @@ func (r *scheduler) startDue(ctx context.Context) {
 		draw   uint64 // the same on every node, so that a group's homes come to it together
 	}
 	roster := r.files.Roster()
-	view, racks := r.versions.View(roster), placement.RacksOf(roster)
+	view, racks, room := r.versions.View(roster), placement.RacksOf(roster), placement.RoomInUse(roster)
 	var due []ranked
 	for sh, state := range r.states {
-		if !state.busy && monotonic.Now().After(state.due) && (r.needsWork(view, sh, state) || r.mayPart(view, racks, sh, state)) {
+		if !state.busy && monotonic.Now().After(state.due) && (r.needsWork(view, sh, state) || r.mayPart(view, racks, room, sh, state)) {
 			due = append(due, ranked{sh, state.margin(sh.Group, view), xxh3.HashString(sh.Group.String())})
 		}
 	}
@@ -229,8 +229,8 @@ func (r *scheduler) needsWork(view placement.View, sh upkeep.Shard, state *shard
 
 // mayPart reports whether a shard's group has too many homes in one rack, and another rack now has a site for it. That site is not one of
 // the group's, so nothing that happens there makes the shard dirty. The search is costly, so one that fails puts off the next.
-func (r *scheduler) mayPart(view placement.View, racks placement.Racks, sh upkeep.Shard, state *shardState) bool {
-	if !racks.Crowded(sh.Group, state.Place.Homes) || state.Place.Homes.Any(view.Out) {
+func (r *scheduler) mayPart(view placement.View, racks placement.Racks, room placement.Room, sh upkeep.Shard, state *shardState) bool {
+	if !racks.Crowded(sh.Group, state.Place.Homes) || state.Place.Homes.Any(view.Out) || sh.Group.K > 0 && !room.Parts(sh.Group.Code()) {
 		return false
 	}
 	_, ok := r.versions.PartRacks(placement.Housed{Group: sh.Group, Place: state.Place}, nil)

@@ -44,7 +44,8 @@ func (s *Store) solveExactly(ctx context.Context, r getRequest, dst []byte) erro
 	//guard:decode-sum members[role].Has(dst) => true
 	for try := 0; err != nil || !members[role].Has(dst); try++ {
 		if try == 0 {
-			slog.Error("a decoded file fails its checksum, so some file of its stripe may be wrong: run `chirpdb check`", "file", members[role].File)
+			slog.Error("a decoded file fails its checksum, so the files of its stripe will be reread", "file", members[role].File)
+			_, _ = s.Survey(ctx, []Piece{*r.Solved}, ByReread, EveryNode) // which has any wrong one shunned
 		} else if try == len(members) || ctx.Err() != nil {
 			return cmp.Or(ctx.Err(), errs.Unavailable.Errorf("%w (what the rest of its stripe gives fails its checksum)", ErrNoCopy))
 		}

@@ -179,11 +179,12 @@ func (s *Store) readCached(ctx context.Context, class segment.Class, home *atHom
 		return s.fillRooms[min(hops, mostHops)].With(ctx, p.Size, func(data []byte) error {
 			s.SetAside(p.Size)
 			defer s.SetAside(-p.Size)
-			if err := s.fetchFrom(ctx, source, class, p, byteRange(*p, segment.Span{To: p.Size}), [][]byte{data}); err != nil {
+			err := s.untilRight(ctx, class, *p, func(p Piece) (right bool, _ error) {
+				err := s.fetchFrom(ctx, source, class, &p, byteRange(p, segment.Span{To: p.Size}), [][]byte{data})
+				return err == nil && p.SumOf(data) == p.Sum, err
+			})
+			if err != nil {
 				return err
-			}
-			if p.SumOf(data) != p.Sum {
-				return errs.Corrupt.Errorf("the rows of box %+v don't match their checksum, so they are not cached", p.Box)
 			}
 			return keep(data)
 		})

@@ -44,13 +44,15 @@ func (s *sealer) step(ctx context.Context) error {
 	}
 	var names errgroup.Group
 	names.SetLimit(namesInHand)
+	var failure error
 	for {
 		err := s.markAll(ctx)
 		if err == nil {
 			err = s.round(ctx, &names)
 		}
-		if err != nil || s.inHand.Size() == 0 || !sleep.For(ctx, s.versions.Pace) {
-			return errors.Join(err, names.Wait())
+		failure = cmp.Or(failure, err)
+		if s.inHand.Size() == 0 || !sleep.For(ctx, s.versions.Pace) {
+			return errors.Join(failure, names.Wait())
 		}
 	}
 }

@@ -161,7 +161,9 @@ func TestScrubAddsParityToVersion1(t *testing.T) {
 	for _, size := range []int64{9, 16384, 3<<20 + 1} {
 		dir, name, data := t.TempDir(), segment.Name{Owner: 1}, noise(size)
 		path := filepath.Join(dir, name.String())
-		err := write(t, open(segment.Dir(dir)), name, data)
+		first := open(segment.Dir(dir))
+		err := write(t, first, name, data)
+		first.Files(1) // which waits for the index, or that might measure the file while it is being rewritten
 		whole, _ := os.ReadFile(path)
 		end := bytes.Index(whole, []byte("chirpdb\x01")) + 8
 		// A crash while parity is being added leaves the second.

@@ -19,15 +19,15 @@ type Span struct{ From, To int64 }
 // has been verified, or restored from parity. The spans must start in rising order.
 // All the bytes before a bad page are sent, so that another copy can go on from there.
 func (s *Segment) Read(ctx context.Context, c Class, name Name, size int64, spans []Span, w io.Writer) error {
-	//guard:read-shuns-wrong s.isWrong(name)
-	if s.isWrong(name) {
-		return errs.Corrupt.Errorf("file %s on segment %d fails its checksum", name, s.ID)
-	}
 	r, err := s.open(name, size)
 	if err != nil {
 		return err
 	}
 	defer r.file.Close()
+	//guard:read-shuns-wrong s.isShunned(name)
+	if s.isShunned(name) {
+		return errs.Corrupt.Errorf("file %s on segment %d fails its checksum", name, s.ID)
+	}
 	return s.send(ctx, c, r, spans, w)
 }
 

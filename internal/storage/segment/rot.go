@@ -53,6 +53,18 @@ func (s *Segment) NoteRight(name Name) {
 	}
 }
 
+// isShunned is isWrong, but looks for the note itself until the index has recalled those of this mount.
+func (s *Segment) isShunned(name Name) bool {
+	s.mu.Lock()
+	wrong, recalled := s.wrong[name], s.indexed && !s.comparing
+	s.mu.Unlock()
+	if wrong || recalled {
+		return wrong
+	}
+	_, err := s.disk.Size(wrongPrefix + name.String())
+	return err == nil
+}
+
 func (s *Segment) isWrong(name Name) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -47,7 +47,6 @@ func TestAWrongCopyIsShunnedOnceFoundAndThenReplaced(t *testing.T) {
 		c.must(errIf(c.isRight() == nil))
 		c.must(c.readsOn(wrong.Node, src))
 		c.boot(wrong.Node)
-		c.stores[wrong.Node].Files.Local()[wrong.Segment].Owners() // which waits for the index
 		c.must(c.readsOn(wrong.Node, src))
 		c.run().soon(c.isRight)
 	})
