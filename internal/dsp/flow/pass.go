@@ -16,6 +16,8 @@ const (
 	fewTargets = 2
 	// savedPerSecond is the bytes that are worth saving for each second of a core's arithmetic. Storing them takes a few percent of that.
 	savedPerSecond = 16 << 20
+	// Sections of lanes may add usualRepeats to the work, or mostRepeats if the job could otherwise have none.
+	usualRepeats, mostRepeats = 0.1, 0.5
 )
 
 // Pass is a run of a long program's stages, from the one after the pass before up to Stage.
@@ -23,12 +25,14 @@ const (
 type Pass struct {
 	Stage    int `json:"stage"`
 	Sections int `json:"sections"`
+	// ByLanes says that each section has the whole signal, in some of the lanes of a Laned program.
+	ByLanes bool `json:"by_lanes,omitempty"`
 }
 
 // Passes cuts a program into about some number of sections of equal work, or into more if
 // they would have too many tasks. It makes fewer if so many would save more than the job
 // reads and stores. If any cut would, as in a search of a short signal, it may also save in proportion
-// to its arithmetic, up to spare bytes. It saves Transient tiles only if no cut can do without.
+// to its arithmetic, up to spare bytes. It saves Transient tiles only if no cut, in time or into lanes, can do without.
 // It returns nil if the program is best run whole.
 func Passes(p Program, sections int, spare int64) []Pass {
 	stages := p.Stages()
@@ -41,19 +45,34 @@ func Passes(p Program, sections int, spare int64) []Pass {
 			lasting += s.KeepBytes
 		}
 	}
-	type attempt struct {
-		targets   float64
-		mostSaved int64
+	most := max(sections, tasks/MostSectionTasks)
+	inTime := func(targets float64, mostSaved int64) func() []Pass {
+		return func() []Pass {
+			for n := most; n > 1; n /= 2 {
+				if passes, saved := cutPasses(p, seconds/float64(n), targets); saved <= mostSaved {
+					return passes
+				}
+			}
+			return nil
+		}
 	}
-	attempts := []attempt{{leastTargets, affordable}, {leastTargets, affordable + min(spare, int64(seconds*savedPerSecond))}}
-	if slices.ContainsFunc(stages, func(s Stage) bool { return s.Transient }) {
-		attempts = append([]attempt{{leastTargets, min(lasting, affordable)}, {fewTargets, min(lasting, affordable)}}, attempts...)
-	}
-	for _, a := range attempts {
-		for n := max(sections, tasks/MostSectionTasks); n > 1; n /= 2 {
-			if passes, saved := cutPasses(p, seconds/float64(n), a.targets); saved <= a.mostSaved {
+	inLanes := func(repeats float64) func() []Pass {
+		return func() []Pass {
+			if passes, saved := cutLanes(p, seconds/float64(most), repeats); saved <= affordable {
 				return passes
 			}
+			return nil
+		}
+	}
+	attempts := []func() []Pass{
+		inLanes(usualRepeats), inTime(leastTargets, affordable), inLanes(mostRepeats), inTime(leastTargets, affordable+min(spare, int64(seconds*savedPerSecond))),
+	}
+	if slices.ContainsFunc(stages, func(s Stage) bool { return s.Transient }) {
+		attempts = slices.Insert(attempts, 0, inTime(leastTargets, min(lasting, affordable)), inTime(fewTargets, min(lasting, affordable)))
+	}
+	for _, attempt := range attempts {
+		if passes := attempt(); passes != nil {
+			return passes
 		}
 	}
 	return nil
@@ -69,12 +88,12 @@ func cutPasses(p Program, each, targets float64) (passes []Pass, saved int64) {
 		seconds, tasks = seconds+stage.Seconds, tasks+stage.Tasks
 		if next := s + 1; next < len(stages) && stage.Along && stages[next].Along {
 			middle := Need{Stage: next, From: stages[next].Tasks / 2, To: stages[next].Tasks/2 + 1}
-			if made, _ := closure(p, passes, middle); secondsOf(stages, made) <= each/targets {
+			if made, _ := closure(p, passes, nil, middle); secondsOf(stages, made) <= each/targets {
 				continue
 			}
 		}
 		sections := max(int(math.Round(seconds/each)), (tasks-1)/MostSectionTasks+1)
-		passes, saved = append(passes, Pass{s, min(sections, stage.Tasks)}), saved+stage.KeepBytes
+		passes, saved = append(passes, Pass{Stage: s, Sections: min(sections, stage.Tasks)}), saved+stage.KeepBytes
 		seconds, tasks = 0, 0
 	}
 	return passes, saved
@@ -89,13 +108,13 @@ func secondsOf(stages []Stage, sets []taskSet) (seconds float64) {
 
 // closure returns, by stage, some tasks with all that must be made for them, and the
 // tasks whose tiles they take from earlier passes.
-func closure(p Program, earlier []Pass, tasks ...Need) (made, taken []taskSet) {
+func closure(p Program, earlier []Pass, lanes laneFilter, tasks ...Need) (made, taken []taskSet) {
 	made, taken = make([]taskSet, len(p.Stages())), make([]taskSet, len(p.Stages()))
 	for _, need := range tasks {
 		made[need.Stage].add(need)
 	}
 	for s := range slices.Backward(made) {
-		made[s], taken[s] = made[s].merged(), taken[s].merged()
+		made[s], taken[s] = lanes.keep(s, made[s].merged()), taken[s].merged()
 		for _, run := range made[s] {
 			for i := run.From; i < run.To; i++ {
 				for _, need := range p.Needs(Task{s, i}) {
@@ -155,8 +174,13 @@ func (s taskSet) at(i int) int {
 	return s[k-1].From + i - s[k-1].before
 }
 
-// rank is the inverse of at.
+// rank counts the set's tasks before some task. It is the inverse of at.
 func (s taskSet) rank(task int) int {
 	k, _ := slices.BinarySearchFunc(s, task+1, func(r taskRun, task int) int { return cmp.Compare(r.From, task) })
-	return s[k-1].before + task - s[k-1].From
+	if k == 0 {
+		return 0
+	}
+	return s[k-1].before + min(task, s[k-1].To) - s[k-1].From
 }
+
+func (s taskSet) has(task int) bool { return s.rank(task+1) > s.rank(task) }

@@ -46,6 +46,11 @@ func (s *Section) addSaving(taskMemory int64) {
 	last := s.stages[len(s.stages)-1]
 	each := last.KeepBytes/int64(last.Tasks) + 1
 	s.perFile = int(min(max(min(usualFileBytes, taskMemory/4)/each, 1), mostPerFile))
+	if run := s.made[s.pass.Stage][0]; s.pass.ByLanes { // a file's tasks are consecutive in the whole program
+		for (run.To-run.From)%s.perFile != 0 {
+			s.perFile--
+		}
+	}
 	s.stages = append(s.stages, Stage{
 		Name: "save", Tasks: (last.Tasks-1)/s.perFile + 1, FetchBytes: last.KeepBytes, StoreBytes: last.KeepBytes,
 		Seconds: 0.2e-9 * float64(last.KeepBytes), Memory: 2 * each * int64(s.perFile),

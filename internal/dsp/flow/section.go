@@ -19,7 +19,8 @@ type Section struct {
 	earlier []Pass
 	pass    Pass
 	number  int       // within the pass
-	made    []taskSet // by the whole program's stage
+	own     []taskSet // by the whole program's stage
+	made    []taskSet
 	taken   []taskSet
 	stages  []Stage
 	wholeOf []int // the whole program's number for each stage
@@ -41,13 +42,20 @@ func NewSection(whole Program, shape Shape, number int) *Section {
 		number -= passes[pass].Sections
 	}
 	s := &Section{whole: whole, earlier: passes[:pass], pass: passes[pass], number: number}
-	s.made, s.taken = closure(whole, s.earlier, s.Shares()...)
+	if s.pass.ByLanes {
+		s.own = s.laneShares()
+	} else {
+		s.own = s.timeShares()
+	}
+	s.made, s.taken = closure(whole, s.earlier, lanesOf(whole, s.pass, number, number+1), s.Shares()...)
 	for i, stage := range whole.Stages() {
 		if s.made[i].len() > 0 {
 			s.stages, s.wholeOf = append(s.stages, stage.scaled(s.made[i].len())), append(s.wholeOf, i)
 		}
 	}
-	s.stretchAxis()
+	if !s.pass.ByLanes {
+		s.stretchAxis()
+	}
 	if pass < len(passes)-1 {
 		s.addSaving(shape.TaskMemory)
 	}
@@ -56,15 +64,42 @@ func NewSection(whole Program, shape Shape, number int) *Section {
 
 // Shares lists the whole program's tasks that are this section's own. Each is in one section's list.
 func (s *Section) Shares() (shares []Need) {
-	for stage := s.pass.Stage; stage >= 0 && !ends(s.earlier, stage); stage-- {
-		shares = append(shares, s.share(stage))
+	for stage, own := range slices.Backward(s.own) {
+		for _, run := range own {
+			shares = append(shares, Need{Stage: stage, From: run.From, To: run.To})
+		}
 	}
 	return shares
 }
 
-func (s *Section) share(stage int) Need {
-	tasks := s.whole.Stages()[stage].Tasks
-	return Need{Stage: stage, From: tasks * s.number / s.pass.Sections, To: tasks * (s.number + 1) / s.pass.Sections}
+// firstStage returns that of the section's pass.
+func (s *Section) firstStage() int {
+	if len(s.earlier) == 0 {
+		return 0
+	}
+	return s.earlier[len(s.earlier)-1].Stage + 1
+}
+
+// timeShares returns a section's own tasks, which are an equal run of each stage's.
+func (s *Section) timeShares() []taskSet {
+	own := make([]taskSet, len(s.whole.Stages()))
+	for stage := s.firstStage(); stage <= s.pass.Stage; stage++ {
+		tasks := s.whole.Stages()[stage].Tasks
+		own[stage].add(Need{From: tasks * s.number / s.pass.Sections, To: tasks * (s.number + 1) / s.pass.Sections})
+	}
+	return own
+}
+
+// Left returns about what part of each of the whole program's stages is left to later sections.
+func (s *Section) Left() []float64 {
+	left := make([]float64, len(s.own))
+	for stage := s.firstStage(); stage < len(left); stage++ {
+		left[stage] = 1
+		if stage <= s.pass.Stage {
+			left[stage] -= float64(s.number+1) / float64(s.pass.Sections)
+		}
+	}
+	return left
 }
 
 // scaled describes so many of a stage's tasks.
@@ -117,7 +152,7 @@ func (s *Section) Whole(t Task) (_ Task, own bool) {
 		return Task{stage, s.made[stage].at(t.Index * s.perFile)}, false
 	}
 	t = Task{stage, s.made[stage].at(t.Index)}
-	return t, (len(s.earlier) == 0 || stage > s.earlier[len(s.earlier)-1].Stage) && s.share(stage).Has(t)
+	return t, s.own[stage].has(t.Index)
 }
 
 // Local is the inverse of Whole.
@@ -133,8 +168,8 @@ func (s *Section) Needs(t Task) (needs []Need) {
 	t, _ = s.Whole(t)
 	for _, need := range s.whole.Needs(t) {
 		if need.From < need.To && !ends(s.earlier, need.Stage) {
-			first := s.Local(Task{need.Stage, need.From})
-			needs = append(needs, Need{first.Stage, first.Index, first.Index + need.To - need.From, need.Tile})
+			first, end := s.Local(Task{need.Stage, need.From}), s.Local(Task{need.Stage, need.To})
+			needs = append(needs, Need{first.Stage, first.Index, end.Index, need.Tile})
 		}
 	}
 	return needs

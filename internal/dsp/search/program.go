@@ -135,6 +135,21 @@ func (p *program) Check(proofs [][]flow.Proof) error {
 	return p.filterbank.Check(inner)
 }
 
+// Lanes implements flow.Laned. Each coherent DM is one, from its power to its pulses.
+func (p *program) Lanes() int { return p.coherentDMs() }
+
+func (p *program) Lane(t flow.Task) int {
+	switch {
+	case t.Stage < p.powerStage || t.Stage > p.searchStage:
+		return flow.NoLane
+	case t.Stage == p.powerStage:
+		return t.Index / p.regions.ChannelCuts % p.coherentDMs()
+	case t.Stage == p.searchStage:
+		return p.bundleOf(t.Index)[0].Coherent
+	}
+	return t.Index % p.coherentDMs()
+}
+
 func (p *program) channels() int { return len(p.Delays) }
 
 func (p *program) coherentDMs() int { return len(p.Filterbank.Results) }

@@ -40,7 +40,7 @@ const mostSections = 1 << 12
 const surveyEvery, surveyShare = 5 * time.Second, 20
 
 // checkpointFormat is raised when checkpoints, or the bits that kernels give, change within a release.
-const checkpointFormat = 4
+const checkpointFormat = 5
 
 // checkpoint is what one section leaves.
 type checkpoint struct {
@@ -149,16 +149,10 @@ func (w *work) withLater(p admit.Progress) admit.Progress {
 	return p
 }
 
-// workAfter returns the planned node-seconds of the tasks that come after one section's shares.
-func workAfter(stages []plan.Stage, shares []flow.Need) (seconds float64) {
+// workAfter returns the planned node-seconds of the tasks that come after a section, given what part of each stage those are.
+func workAfter(stages []plan.Stage, left []float64) (seconds float64) {
 	for i, stage := range stages {
-		left := 1.0
-		if k := slices.IndexFunc(shares, func(share flow.Need) bool { return share.Stage == i }); k >= 0 {
-			left -= float64(shares[k].To*stage.Copies()) / float64(stage.Tasks)
-		} else if i < shares[0].Stage { // of an earlier pass
-			continue
-		}
-		seconds += left * float64(stage.Tasks) * stage.Advice.Work.Seconds()
+		seconds += left[i] * float64(stage.Tasks) * stage.Advice.Work.Seconds()
 	}
 	return seconds
 }
@@ -172,7 +166,7 @@ func (d *driver) prepare(ctx context.Context, whole flow.Program, saved []replic
 	if d.tracker.follow(w.Work); w.Section == nil {
 		return w, nil
 	}
-	w.plan.Stages, w.later = nil, workAfter(w.plan.Stages, w.Section.Shares())
+	w.plan.Stages, w.later = nil, workAfter(w.plan.Stages, w.Section.Left())
 	for i := range w.Section.Stages() {
 		w.plan.Stages = append(w.plan.Stages, d.record.Plan.Stages[w.Section.WholeStage(i)])
 	}

@@ -227,20 +227,27 @@ func orderIn(r *http.Request) (order worker.Order) {
 	return order
 }
 
+// stagesOnly is a program whose tasks need nothing, and can't be run.
+type stagesOnly struct {
+	flow.Program
+	stages []flow.Stage
+}
+
+func (p stagesOnly) Stages() []flow.Stage      { return p.stages }
+func (stagesOnly) Needs(flow.Task) []flow.Need { return nil }
+
 func TestTheAdmitterHearsOfLaterSections(t *testing.T) {
 	stages := make([]plan.Stage, 3) // the first is a pass by itself, and the last has twins
 	for i := range stages {
 		stages[i].Tasks, stages[i].Advice.Work = 100, time.Second
 	}
 	stages[2].Twins = true
-	for want, shares := range map[float64][]flow.Need{
-		275: {{Stage: 0, To: 25}},
-		100: {{Stage: 2, From: 0, To: 25}, {Stage: 1, From: 0, To: 50}},
-		0:   {{Stage: 2, From: 25, To: 50}, {Stage: 1, From: 50, To: 100}},
-	} {
-		w := work{plan: plan.Choice{Nodes: []int{3, 4}}, later: workAfter(stages, shares)}
+	program := stagesOnly{stages: []flow.Stage{{Tasks: 100}, {Tasks: 100}, {Tasks: 50}}}
+	shape := flow.Shape{Passes: []flow.Pass{{Stage: 0, Sections: 4}, {Stage: 2, Sections: 2}}}
+	for section, want := range map[int]float64{0: 275, 4: 100, 5: 0} {
+		w := work{plan: plan.Choice{Nodes: []int{3, 4}}, later: workAfter(stages, flow.NewSection(program, shape, section).Left())}
 		if left := w.withLater(admit.Progress{Nodes: w.plan.Nodes, Work: map[int]float64{3: 1}}).Work; left[3] != 1+want/2 || left[4] != want/2 {
-			t.Errorf("after %v, %v s are left of %v", shares, left, want)
+			t.Errorf("after section %d, %v s are left of %v", section, left, want)
 		}
 	}
 }
