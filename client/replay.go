@@ -52,7 +52,8 @@ func (s *spooled) isRival(t *twin) bool {
 func (s *spooled) isWithinOriginal() bool {
 	end := s.Status().End
 	return slices.ContainsFunc(s.twins, func(t *twin) bool {
-		return t.original && !t.differs && t.matched.Load() == end && end > t.Mark.Size && len(t.Lost().Without(t.accounted(0))) == 0
+		return t.original && !t.differs && t.matched.Load() == end && end > t.Mark.Size &&
+			len(t.Lost().Without(t.accounted(0))) == 0 && s.Options.Access == t.Options.Access
 	})
 }
 
@@ -74,14 +75,18 @@ func (in *pipeIngest) findOriginals(ctx context.Context) {
 			continue
 		}
 		t := &twin{spooled: earlier}
-		resumable := earlier.Ref.Version != 0 || earlier.state() == queued
-		t.original = earlier.Name == own.Name && earlier.Skip == 0 && resumable && (!took || own.Source == earlier.Source)
-		if t.original {
-			own.Source, took = earlier.Source, true
+		resumable := (earlier.Ref.Version != 0 || earlier.state() == queued) && (earlier.Skip == 0 || earlier.state() != parked && earlier.Options.Append)
+		t.original = earlier.Name == own.Name && resumable && (!took || own.Source == earlier.Source)
+		if !t.original && earlier.state() != parked { // others would wait for it, and this pipe for them
+			earlier.Release()
+			continue
 		}
-		if t.original && earlier.state() == queued && own.Options.Project == "" && earlier.Options.Project != "" {
-			own.Options.Access = earlier.Options.Access
-			in.Note(fmt.Sprintf("this pipe replays the spool in %s, and so keeps its --project and --public-from", e.dir))
+		if t.original {
+			asked := own.Options.Access
+			own.spoolRecord, took = own.replaying(earlier.spoolRecord), true
+			if own.Options.Access != asked && own.Options.Project != "" {
+				in.Note(fmt.Sprintf("this pipe replays the spool in %s, and so keeps its --project and --public-from", e.dir))
+			}
 		}
 		own.twins = append(own.twins, t)
 	}
@@ -207,8 +212,16 @@ func (in *pipeIngest) mergeTwins(ctx context.Context, original, replay *spooled)
 	t := &twin{spooled: short, original: short == original}
 	t.matched.Store(replay.Mark.From) // a replay is trimmed only of what it has compared
 	t.catchUp(ctx, long, short.Status().End)
-	if t.isMatched() && !t.differs {
+	if long.state() == queued && !t.differs {
+		long.apply(event{kind: restricted, access: short.Options.Access})
+	}
+	if t.isMatched() && !t.differs && (long.state() == queued || stricter(long.Options.Access, short.Options.Access) == long.Options.Access) {
 		long.twins, short.twins = slices.Concat(long.twins, short.twins, []*twin{t}), nil
+		return long
+	}
+	if t.isMatched() && !t.differs {
+		short.apply(event{kind: unproven, cause: errs.Denied.Errorf("it was to be more private than the version that the pipe in %s began", long.Dir())})
+		short.releaseAll()
 		return long
 	}
 	e := event{kind: differs, cause: errNoReplay, trimmed: replay.isTrimmed()}

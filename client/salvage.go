@@ -145,10 +145,16 @@ func (in *pipeIngest) inheritAccess(ctx context.Context, was spoolRecord, o Inge
 		return o, nil
 	}
 	meant, known, err := in.presentAccess(ctx, was)
+	asBefore := !known && own && o.Append && was.Options.Append && was.Near.Version == 0
+	if asBefore && err == nil {
+		var namesake bool
+		namesake, err = in.own.mayFollowNamesake(ctx, in.client)
+		asBefore = !namesake
+	}
 	switch {
 	case err != nil:
 		return o, err
-	case !known && own && o.Append && was.Options.Append && was.Near.Version == 0: // it goes just where it was to
+	case asBefore: // it goes just where it was to
 		meant = was.Options.Access
 	case !known:
 		meant = Access{Project: api.OwnerOnly}

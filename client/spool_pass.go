@@ -7,12 +7,15 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"runtime/debug"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/astro/format"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
 	"github.com/kestrel-ridge/chirpdb/internal/base/spool/intake"
 )
 
@@ -143,6 +146,9 @@ func (p *spoolPass) run(ctx context.Context, label string, saved func(Batch)) (S
 	if p.Skip > 0 {
 		source = source.after(p.Skip)
 	}
+	if err := p.passSkipped(); err != nil {
+		return SignalInfo{}, err
+	}
 	if p.state() == bound {
 		terms = terms.withoutTerms()
 	}
@@ -159,10 +165,41 @@ func (p *spoolPass) run(ctx context.Context, label string, saved func(Batch)) (S
 	return info, err
 }
 
+// passSkipped reads on from the mark to the samples that the version begins with. It does so by batches, or the reader would hold all the bytes between.
+func (p *spoolPass) passSkipped() (err error) {
+	defer containPanic(&err)
+	m := p.recording.Meta
+	stepBytes := int64(m.Streams()) * m.Coding.Bytes(8)
+	step := 8 * max(1, skippedBytes/stepBytes)
+	buffer := memory.Get(int(step / 8 * stepBytes))
+	defer buffer.Release()
+	for at := p.Mark.Sample; at+step <= p.Skip && err == nil; at += step {
+		_, _, err = p.recording.Read(buffer.Bytes, at, at+step)
+	}
+	return readFailure(err)
+}
+
+// skippedBytes is the size of those batches.
+const skippedBytes = 8 << 20
+
+// containPanic makes a refusal of a reader's panic, which would otherwise break the recorder's pipe. Defer it.
+func containPanic(err *error) {
+	if cause := recover(); cause != nil {
+		*err = endWith(refused, errs.Internal.Errorf("%s %v\n%s", brokenInvariant, cause, debug.Stack()))
+	}
+}
+
 // checkSignal refuses to append to another signal than the one that the spool has seen under its name, since that may have other readers.
 func (p *spoolPass) checkSignal(ctx context.Context) error {
-	if p.state() != queued || !p.Options.Append || p.Signal == "" {
+	if p.state() != queued || !p.Options.Append {
 		return nil
+	}
+	if p.Signal == "" {
+		namesake, err := p.mayFollowNamesake(ctx, p.client)
+		if namesake {
+			return strand("the name %s has been used again since this pipe began, so that signal may have other readers than the one that it was to follow", p.Name)
+		}
+		return err
 	}
 	info, err := p.client.Info(ctx, p.Name)
 	if errors.Is(err, errs.NotFound) || err == nil && info.ID != p.Signal {
@@ -171,7 +208,28 @@ func (p *spoolPass) checkSignal(ctx context.Context) error {
 	return err
 }
 
-func (p *spoolPass) open(ctx context.Context, label string) (*Recording, error) {
+// mayFollowNamesake reports whether an append that was left, and never saw its signal, would now go to a later one of that name.
+// One that names a project is held to that, and one that waited behind a first scan is for that scan's signal.
+func (s *spooled) mayFollowNamesake(ctx context.Context, c *Client) (bool, error) {
+	if !s.adopted || s.tentative || s.Options.Project != "" || s.BehindFirst || s.Skip > 0 {
+		return false, nil
+	}
+	info, err := c.Info(ctx, s.Name)
+	first, _, _ := strings.Cut(info.ID, ":") // an ID begins with the signal's first version
+	if err == nil && first != (Ref{Name: s.Name, Version: 1}).String() {
+		info, err = c.Info(ctx, first)
+		if err == nil {
+			return info.Created.After(intake.Began(s.Dir())), nil
+		}
+	}
+	if errors.Is(err, errs.Unavailable) || ctx.Err() != nil {
+		return false, err
+	}
+	return false, nil
+}
+
+func (p *spoolPass) open(ctx context.Context, label string) (_ *Recording, err error) {
+	defer containPanic(&err)
 	origin, stop := p.Origin, p.Stop
 	read := func(dst []byte, at int64) (int, error) {
 		p.takeAccount()
@@ -202,7 +260,8 @@ func readFailure(err error) error {
 // marking returns a reader that notes each batch's mark.
 func (p *spoolPass) marking(read func([]byte, int64, int64) (int64, []Gap, error)) func([]byte, int64, int64) (int64, []Gap, error) {
 	skip := p.Skip
-	return func(dst []byte, from, to int64) (int64, []Gap, error) {
+	return func(dst []byte, from, to int64) (_ int64, _ []Gap, err error) {
+		defer containPanic(&err)
 		n, gaps, err := read(dst, from, to)
 		p.takeAccount()
 		for _, note := range p.recording.Notes() {
@@ -309,7 +368,7 @@ func (p *spoolPass) begun(in api.Ingest) {
 	p.version = in
 	if p.Ref != in.Ref && !in.Closed {
 		info, _ := p.client.Info(p.ctx, in.String()) // without its ID, the spool is only more private if it is stored elsewhere
-		p.apply(event{kind: opened, ref: in.Ref, signal: info.ID})
+		p.apply(event{kind: opened, ref: in.Ref, signal: info.ID, mark: p.recording.FirstMark()})
 	}
 }
 

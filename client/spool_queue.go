@@ -36,6 +36,11 @@ type place struct {
 
 func (e entry) place() place { return place{e.Ref.Version == 0, e.dir} }
 
+// beginsSignal reports whether a spool is to be a signal's first scan, or follows one that is.
+func (e entry) beginsSignal() bool {
+	return e.unreadable == nil && e.state() == queued && (!e.Options.Append || e.BehindFirst)
+}
+
 func (p place) compare(other place) int {
 	if p.unbound == other.unbound {
 		return cmp.Compare(p.dir, other.dir)
@@ -124,6 +129,9 @@ func (q *queue) clear(ctx context.Context) error {
 		before := slices.DeleteFunc(ahead(all, q.own.Name, own), func(e entry) bool { return q.passed[e.dir] })
 		if len(before) == 0 {
 			break
+		}
+		if !q.empty && slices.ContainsFunc(before, entry.beginsSignal) {
+			q.own.apply(event{kind: behindFirst})
 		}
 		e := before[0]
 		err := q.take(ctx, e, all)

@@ -13,7 +13,7 @@ import (
 
 const spoolFormat = 1
 
-// spoolRecord says what a spool is for, and how far it has come. Only its method after (spool_state.go) changes one.
+// spoolRecord says what a spool is for, and how far it has come. spool_state.go decides each change of one.
 type spoolRecord struct {
 	Format int `json:"format"`
 	// Cluster and User are empty if the credentials could not be read.
@@ -35,6 +35,8 @@ type spoolRecord struct {
 	Samples int64 `json:"samples,omitempty"`
 	// Skip counts the pipe's samples that went to an earlier version. Mark counts them too, and Samples does not.
 	Skip int64 `json:"skip,omitempty"`
+	// Asked is a replay's own options, if it has taken its original's with that one's Skip.
+	Asked *IngestOptions `json:"asked,omitempty"`
 	// Refused is the last failure, if it won't pass by itself. Manual says that only Salvage may then store the spool.
 	Refused string `json:"refused,omitempty"`
 	Manual  bool   `json:"manual,omitempty"`
@@ -44,6 +46,9 @@ type spoolRecord struct {
 	// Signal is the ID of the signal that the scan was to be a part of, and Near one of its versions. They say how private the scan is now.
 	Signal string `json:"signal,omitempty"`
 	Near   Ref    `json:"near,omitzero"`
+
+	// BehindFirst says that an append began while the scan that was to begin its signal still waited.
+	BehindFirst bool `json:"behind_first,omitempty"`
 
 	// The recording is the pipe's bytes from Origin on, which is where Mark and Barren count from.
 	// If the pipe goes on with something else, it ends at Stop, for the reason Broken. That is empty if all the rest is lost.

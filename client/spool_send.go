@@ -51,6 +51,9 @@ func (in *pipeIngest) send(ctx context.Context, s *spooled, label string) (Signa
 		before := turn.last
 		e := turn.judge(ctx, p, err)
 		act := s.apply(e)
+		if act == giveUp && e.cause == nil {
+			e.cause = errs.Internal.Errorf("%s", s.Refused)
+		}
 		if e.kind == closedShort {
 			in.Note(e.cause.Error())
 		}

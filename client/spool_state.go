@@ -5,13 +5,14 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/astro/format"
 	"github.com/kestrel-ridge/chirpdb/internal/base/spool/intake"
 )
 
 // This file has a spool's states, and decides every change of its record. It does no I/O and reads no clock.
 //
-// Invariants, which after asserts:
+// Invariants, which after asserts. It parks a spool that would break one, since a panic would break the recorder's pipe.
 //  1. Only a spool that is bound to a version becomes sent.
 //  2. A Mark never goes back within one recording, since the bytes before it may be gone.
 //  3. A spool is deleted only when it is stored, and has no rest and no thread that is yet to be.
@@ -47,7 +48,8 @@ type event struct {
 
 	ref     Ref              // of opened and found
 	signal  string           // likewise
-	mark    format.Mark      // of confirmed
+	access  Access           // of restricted
+	mark    format.Mark      // of opened and confirmed
 	barren  intake.Stretches // of passed
 	threads []int            // likewise
 	samples int64            // of allSent and closedShort
@@ -66,12 +68,14 @@ type eventKind int
 
 const (
 	// These come during a pass, or before one.
-	takenUp   eventKind = iota // a command tries a parked spool again
-	found                      // the signal that an append is for has been seen
-	opened                     // the cluster has opened a version
-	confirmed                  // the version has every batch up to a mark
-	passed                     // the reader has passed barren bytes, or threads that are not chosen
-	allSent                    // the version has acknowledged the last batch
+	takenUp     eventKind = iota // a command tries a parked spool again
+	found                        // the signal that an append is for has been seen
+	behindFirst                  // the scan that is to begin the signal is ahead in the queue
+	restricted                   // the spool has all of another, which was to be more private
+	opened                       // the cluster has opened a version
+	confirmed                    // the version has every batch up to a mark
+	passed                       // the reader has passed barren bytes, or threads that are not chosen
+	allSent                      // the version has acknowledged the last batch
 
 	// One of these ends each pass.
 	stored      // the version is closed, with all of the recording
@@ -108,18 +112,24 @@ const (
 	holePatience = 10 * time.Minute
 )
 
+const brokenInvariant = "ChirpDB has a bug:"
+
 // after returns the record that follows an event, and what to do next.
 func (r spoolRecord) after(e event) (spoolRecord, action) {
 	next, act := r.decide(e)
+	var broken string
 	switch {
 	case next.Samples > r.Samples && next.Ref.Version == 0:
-		panic(fmt.Sprintf("after event %d a spool is sent without a version: %s", e.kind, next.encode()))
+		broken = "it would be sent without a version"
 	case next.Origin == r.Origin && next.Mark.Sample < r.Mark.Sample && e.kind != differs && act != keepRest:
-		panic(fmt.Sprintf("after event %d a spool's mark goes back from sample %d to %d", e.kind, r.Mark.Sample, next.Mark.Sample))
+		broken = "its mark would go back"
 	case act == deleteAll && (e.kind != stored || next.Broken != "" || len(next.threadsLeft()) > 0):
-		panic(fmt.Sprintf("after event %d a spool that is not all stored would be deleted: %s", e.kind, next.encode()))
+		broken = "it would be deleted, and is not all stored"
+	default:
+		return next, act
 	}
-	return next, act
+	r.Refused = fmt.Sprintf("%s after event %d, %s", brokenInvariant, e.kind, broken)
+	return r, giveUp
 }
 
 func (r spoolRecord) decide(e event) (spoolRecord, action) {
@@ -130,8 +140,15 @@ func (r spoolRecord) decide(e event) (spoolRecord, action) {
 		if r.Signal == "" || r.Signal == e.signal {
 			r.Signal, r.Near = e.signal, e.ref
 		}
+	case restricted:
+		r.Options.Access = stricter(r.Options.Access, e.access)
 	case opened:
 		r.Ref, r.Near, r.Signal = e.ref, e.ref, e.signal
+		if r.Mark.Sample == 0 {
+			r.Mark = e.mark
+		}
+	case behindFirst:
+		r.BehindFirst = true
 	case confirmed:
 		if e.mark.Sample > r.Mark.Sample {
 			r.Mark, r.Barren = e.mark, r.Barren.Without(intake.Stretches{{To: e.mark.From}})
@@ -159,6 +176,9 @@ func (r spoolRecord) decide(e event) (spoolRecord, action) {
 		if e.trimmed || e.kind == unproven {
 			r.Refused, r.Manual = e.cause.Error(), true
 			return r, giveUp
+		}
+		if r.Asked != nil {
+			r.Options, r.Skip, r.Signal, r.Near, r.Asked = *r.Asked, 0, "", Ref{}, nil
 		}
 		r.Mark = format.Mark{}
 		return r, requeue
@@ -210,6 +230,35 @@ func (r spoolRecord) threadsLeft() []int {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(r.OtherThreads), func(thread int) bool { return slices.Contains(r.StoredThreads, thread) })
+}
+
+// stricter returns an access that lets in nobody whom either of two keeps out, though one that is not stated yields to the other.
+func stricter(a, b Access) Access {
+	switch {
+	case b.Project == "" || b.Project == api.NoProject && a.Project != "":
+		return a
+	case a.Project == "" || a.Project == api.NoProject:
+		return b
+	case a.Project != b.Project:
+		return Access{Project: api.OwnerOnly}
+	case b.Outlasts(a):
+		return b
+	}
+	return a
+}
+
+// replaying returns a new spool's record once it takes an original's Source. It has that one's access too, unless it names a project.
+// If somebody closed the original's first version, it goes on where that one does.
+func (r spoolRecord) replaying(original spoolRecord) spoolRecord {
+	r.Source = original.Source
+	if original.Skip > 0 && r.Asked == nil {
+		r.Asked = new(r.Options)
+		r.Options, r.UnknownOrigin, r.Skip, r.Signal, r.Near = original.Options, original.UnknownOrigin, original.Skip, original.Signal, original.Near
+	}
+	if original.state() == queued && r.Options.Project == "" && original.Options.Project != "" {
+		r.Options.Access = original.Options.Access
+	}
+	return r
 }
 
 func union(a, b []int) []int {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -50,7 +51,7 @@ func (n *night) apply(s *modelSpool, e event) {
 	if e.kind >= stored {
 		s.next = -1
 	}
-	if act == postpone && e.recording && e.kind != interrupted || act == giveUp && e.kind != refused {
+	if act == postpone && e.recording && e.kind != interrupted || act == giveUp && e.kind != refused || strings.HasPrefix(s.Refused, brokenInvariant) {
 		n.Fatalf("event %d has the command give up", e.kind)
 	}
 	if full := e.kind == confirmed && n.chance(4); !full {

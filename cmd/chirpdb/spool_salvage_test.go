@@ -89,6 +89,35 @@ func TestASpoolThatIsGivenAsAFile(t *testing.T) {
 		r.start(r.Dir).end(true, "")
 		r.wantStored(r.name, 1)
 	})
+	run("is_not_sent_to_a_namesake_that_it_never_saw", func(r recorder) {
+		r.run(true, "ingest", r.name, "scan.dada", "--project", api.OwnerOnly)
+		r.killedInAnOutage(r.later(1), "--append")
+		r.run(true, "drop", r.name)
+		r.run(true, "ingest", r.name, "scan.dada")
+		r.start(r.Dir).end(false, "has been used again")
+		r.command("ingest", r.name, r.spool(), "--append", "--cluster", r.Dir).end(false, "is left as it is")
+		r.wantStored(r.name, 2)
+	})
+	run("follows_the_first_scan_of_a_name_that_was_used_before", func(r recorder) {
+		r.run(true, "ingest", r.name, "scan.dada")
+		r.run(true, "drop", r.name)
+		dir, _ := r.away()
+		first := r.start(dir).write(r.scan).await("until the cluster takes them")
+		r.start(dir, "--append").write(r.later(1)).await("waiting for the command").kill(syscall.SIGTERM, "")
+		first.kill(syscall.SIGTERM, "")
+		r.start(r.Dir).end(true, "")
+		r.wantNight(2)
+	})
+	run("gives_its_project_to_a_longer_spool_that_it_replays", func(r recorder) {
+		r.run(true, "project", "add", "merged")
+		r.killedInAnOutage(r.scan)
+		dir, _ := r.away()
+		r.start(dir, "--project", "merged").write(r.scan[:2_000_000]).await("until the cluster takes them").kill(syscall.SIGTERM, "")
+		r.start(r.Dir).end(true, "")
+		if info := r.wantStored(r.name, 1); info.Project != "merged" {
+			r.t.Errorf("its project is %q", info.Project)
+		}
+	})
 	run("gives_its_project_to_a_replay", func(r recorder) {
 		r.run(true, "project", "add", "replayed")
 		r.killedInAnOutage(r.scan[:2_000_000], "--project", "replayed")
@@ -133,6 +162,18 @@ func TestASpoolOfSeveralBatches(t *testing.T) {
 		r.samples = r.samples[:len(r.samples)/(len(r.scan)-4096)*(len(r.scan)-4<<20-4096)]
 		r.wantStored(r.name, 1)
 		r.wantSpools(0)
+	})
+	run("is_replayed_after_it_went_on_as_a_new_version", func(r recorder) {
+		r.killedOnceTrimmed(end)
+		r.run(true, "close", r.name)
+		dir, stalled := r.stalling("/v1/ingest/batch", 1, false)
+		p := r.start(dir)
+		p.pipe.Close()
+		stalled()
+		p.kill(syscall.SIGTERM, "")
+		r.start(r.Dir).write(r.scan).end(true, "")
+		r.wantSpools(0)
+		r.wantStored(r.name, 2)
 	})
 	run("is_trimmed_while_it_is_compared_with_a_closed_version", func(r recorder) {
 		dir, stalled := r.stalling("/v1/ingest/close", 0, true)

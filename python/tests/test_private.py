@@ -278,6 +278,11 @@ def test_streamed_arrays_are_as_private_as_any(db, user, other_cluster, name, no
     chunks = [header.ljust(4096, b"\0"), db.ingest(name, noise(64), project=project)[:]]
     assert db.ingest_stream(f"{name}.copy", chunks).project == OWNER_ONLY
     assert db.ingest_stream(f"{name}.shown", chunks, project="none").project is None
+    as_file = [chunks[0], noise(10_000).tobytes()]
+    assert db.ingest_stream(f"{name}.file", as_file).project is None
+    with pytest.raises(chirpdb.Invalid, match="give project="):
+        db.ingest_stream(f"{name}.mixed", [*as_file, chunks[1]])
+    assert len(db[f"{name}.mixed"]) == 10_000
     with user("streamer") as outsider:
         assert outsider.ingest_stream(f"{name}.own", [chunks[0], noise(64)]).project is None
     with chirpdb.connect(other_cluster.directory) as away, pytest.raises(chirpdb.Invalid, match="another cluster"):

@@ -2,6 +2,7 @@ package format
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
@@ -18,8 +19,8 @@ func (r *Recording) settle(b *batch) error {
 		return in.errorf("sample %d of stream %d is NaN or infinite, and would spoil a whole transform; replace such values with 0", sample, stream)
 	}
 	if found {
-		r.notef("some samples are NaN or infinite, and are gaps")
-		if r.Derived.Format == api.Array { // whose values may only be too large for float32
+		r.notef("some samples are NaN or infinite, or don't fit a float32, and are gaps")
+		if r.Derived.Format == api.Array || r.Derived.Format == api.VDIF { // whose values may only be too large
 			r.leaveOutBatch()
 		}
 		b.loseNotFinite()
@@ -34,6 +35,27 @@ func (r *Recording) settle(b *batch) error {
 	r.notef("some batches have over %d gaps, so those are widened until they join, and the samples between are left out", api.MaxBatchGaps)
 	r.leaveOutBatch()
 	b.widenGaps()
+	return nil
+}
+
+// narrow converts values to floats, which may be in their place. In a spooled pipe that is under way, one that won't fit becomes NaN, and so a gap.
+func (r *Recording) narrow(dst []float32, src []byte, convert func([]float32, []byte) error) error {
+	if !r.inputs[0].spooled || !r.underWay {
+		return convert(dst, src)
+	}
+	const run = 1024
+	size, was := len(src)/max(len(dst), 1), make([]byte, 8*run)
+	for ; len(dst) > 0; dst, src = dst[min(run, len(dst)):], src[min(run*size, len(src)):] {
+		n := copy(was, src[:min(run*size, len(src))]) / size
+		if convert(dst[:n], was[:n*size]) == nil {
+			continue
+		}
+		for i := range n {
+			if convert(dst[i:i+1], was[i*size:][:size]) != nil {
+				dst[i] = float32(math.NaN())
+			}
+		}
+	}
 	return nil
 }
 

@@ -3,6 +3,8 @@ package format
 import (
 	"cmp"
 	"slices"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/spool/intake"
 )
 
 // dadaReader sees an observation's files as one run of bytes, in which missing
@@ -11,13 +13,14 @@ type dadaReader struct {
 	*Recording
 	files        []dadaFile // by offset, which counts from the first file
 	weave        weave
-	offsetLayout bool        // the layout says that the samples are offset binary
-	survey       *codeSurvey // nil if the header leaves no doubt of the coding
-	stepBits     int64       // one sample of every stream
-	origin       int64       // the first file's OBS_OFFSET
-	lost         int64       // bytes between the files
-	searched     int64       // how far a pipe has been searched for headers
-	surveyed     int64       // the byte of the input up to which a pipe has been surveyed
+	offsetLayout bool           // the layout says that the samples are offset binary
+	survey       *codeSurvey    // nil if the header leaves no doubt of the coding
+	stepBits     int64          // one sample of every stream
+	origin       int64          // the first file's OBS_OFFSET
+	lost         int64          // bytes between the files
+	searched     int64          // how far a pipe has been searched for headers
+	surveyed     int64          // the byte of the input up to which a pipe has been surveyed
+	clear        intake.Stretch // bytes ahead that are known to have no header
 }
 
 func openDADA(r *Recording) (sampleReader, error) {

@@ -3,6 +3,7 @@ package format
 import (
 	"bytes"
 	"errors"
+	"math"
 	"regexp"
 	"slices"
 
@@ -13,7 +14,7 @@ import (
 // so those of one that is garbled, lost or misdated are left out, up to the next sound one.
 
 const (
-	// dadaLookAhead is how much of a pipe may be held, to see whether its next header bears out where some samples belong.
+	// dadaLookAhead is how far a live pipe may be read ahead, to see whether its next header bears out where some samples belong.
 	dadaLookAhead = 256 << 20
 	// mostBadHeaders is how many in a row are passed. After more, the pipe is taken to go on with another observation.
 	mostBadHeaders = 3
@@ -47,54 +48,139 @@ func (d *dadaReader) placeOfStray(near, least int64) int64 {
 	return max(near, least)
 }
 
-// hiddenHeader returns where some lost bytes begin that may have held a header, or -1. The samples after them would be read from the wrong byte.
+// hiddenHeader returns where, among some bytes that show no header, there may have been one, or -1. The samples after it would be read from the wrong byte.
 func (d *dadaReader) hiddenHeader(from, to int64) (int64, error) {
 	last := d.files[len(d.files)-1]
+	if !last.spooled {
+		return -1, nil
+	}
 	for _, lost := range last.lostWithin(from, to) {
 		hides, err := d.mayHideHeader(lost)
 		if hides || err != nil {
 			return lost.From, err
 		}
 	}
-	return -1, nil
+	return d.missedHeader(from, to)
 }
 
-// mayHideHeader judges by the next header, if one comes soon, and otherwise by where a header was to be.
+// mayHideHeader judges lost bytes by how they looked, by the next header if there is one, and otherwise by where a header was to be.
 func (d *dadaReader) mayHideHeader(lost intake.Stretch) (bool, error) {
 	last, expected := d.files[len(d.files)-1], d.expectedHeaders()
+	if last.lostText.Touches(lost) {
+		return true, nil
+	}
 	due := slices.ContainsFunc(expected, func(at int64) bool { return lost.From < at+int64(len(last.opening)) && at < lost.To })
-	if !due && len(expected) > 0 && slices.Max(expected) >= lost.To { // a length that has been passed says nothing
+	if !due && !last.cutOff && len(expected) > 0 && slices.Max(expected) >= lost.To { // so a live pipe is not kept waiting
 		return false, nil
 	}
-	next, found, err := d.headerAhead(lost.To, lost.To+maxLostBytes)
-	if found || err != nil {
-		return found && !d.followsOn(next), err
+	end := lost.To + dadaLookAhead
+	if last.cutOff { // it is all there
+		end = math.MaxInt64
 	}
-	return due && last.size > max(slices.Max(expected), lost.To), nil // or else no sample is at stake
+	next, found, err := d.headerAhead(lost.To, end)
+	if found || err != nil {
+		return found && !d.followsOn(next) && !slices.Contains(expected, next.start-next.headerSize), err
+	}
+	if !due {
+		return false, nil
+	}
+	beyond := max(slices.Max(expected), lost.To) + 1
+	end, err = last.reach(beyond)
+	return end == beyond, err // or else no sample is at stake
+}
+
+// missedHeader returns where the last file should have ended, if that is among some bytes and it can't be right that it goes on. Otherwise it returns -1.
+// A header may have been overwritten there, or stray bytes may come before it. But FILE_SIZE is often wrong, so it takes more than that to show it.
+func (d *dadaReader) missedHeader(from, to int64) (int64, error) {
+	n := len(d.files)
+	last, length, places := d.files[n-1], d.usualLength(), d.expectedHeaders()
+	borneOut := n > 1 && last.stated > 0 && d.files[n-2].stated > 0 && d.files[n-2].asPromised()
+	if borneOut && d.files[n-2].length() != d.files[n-2].stated {
+		places = places[:1]
+	} else if borneOut || last.stated == 0 && length > 0 {
+		places = places[1:]
+	}
+	if len(places) == 0 || places[0] < from || places[0] >= to || length <= last.headerSize {
+		return -1, nil
+	}
+	reach := 3 * last.headerSize
+	if length < dadaLookAhead {
+		reach += length
+	}
+	next, found, err := d.headerAhead(places[0], places[0]+reach)
+	if err != nil || found && (d.followsOn(next) || slices.Contains(d.expectedHeaders(), next.start-next.headerSize)) {
+		return -1, err
+	}
+	for _, at := range slices.Backward(places) {
+		around, err := last.peek(at-1, last.headerSize+2)
+		whole := int64(len(around)) == last.headerSize+2
+		blank := whole && around[0]|around[len(around)-1] != 0 && isFillOrZeros(around[1:len(around)-1]) && !last.hasLost(at, at+1)
+		// The next file then lies where a whole number of such files would put it, and sooner than these bytes would.
+		ahead := next.offset - d.origin - last.offset
+		overruns := found && at < next.start-next.headerSize && ahead > 0 && ahead%(at-last.start) == 0 && ahead < next.start-next.headerSize-last.start
+		if err != nil || blank || overruns || borneOut && whole && (!found || at < next.start-next.headerSize) {
+			return at, err
+		}
+	}
+	return -1, nil
 }
 
 // followsOn reports whether a later file begins just where the last would end, if all the bytes between them were samples.
 func (d *dadaReader) followsOn(next dadaFile) bool {
 	last := d.files[len(d.files)-1]
 	shared := d.origin + last.offset + next.start - next.headerSize - last.start - next.offset
-	return shared == 0 || shared == (&fields{values: next.header.values}).integer("OBS_OVERLAP", 0, 0, 1<<56)
+	return shared == 0 || shared == next.overlap()
 }
 
-// headerAhead returns the first header within some bytes, if it can be read.
+// overlap returns how many bytes the file may repeat of the one before.
+func (f dadaFile) overlap() int64 {
+	return (&fields{values: f.header.values}).integer("OBS_OVERLAP", 0, 0, 1<<56)
+}
+
+// checkWhole refuses a header that was cut short by the next. Its text then opens twice, and the padding goes on for as long as the first part was.
+func (f dadaFile) checkWhole(text []byte) error {
+	again := int64(bytes.Index(text[1:], f.opening) + 1)
+	if again == 0 {
+		return nil
+	}
+	after, err := f.peek(f.start, again)
+	inPadding := bytes.Contains(text[:again], []byte{0})
+	if err == nil && (inPadding || int64(bytes.Count(after, []byte{0})) == again && text[len(text)-1] == 0) {
+		return f.errorf("%s ends within its header, after %d bytes; check that it was copied completely", f.label(), again)
+	}
+	return err
+}
+
+// headerAhead returns the first header within some bytes, if it can be read. It searches the spool itself, so that the reader need not hold those bytes.
 func (d *dadaReader) headerAhead(from, to int64) (_ dadaFile, found bool, _ error) {
 	last := d.files[len(d.files)-1]
-	at, err := last.find(last.opening, from, to)
-	if err != nil || at == to {
-		return dadaFile{}, false, err
+	if from < d.clear.From || from > d.clear.To {
+		d.clear = intake.Stretch{From: from, To: from}
 	}
-	next, err := openDADAFile(last.input, at, d.overrides)
-	if last.mends(err) {
-		return dadaFile{}, false, nil
+	ahead := &input{name: last.name, pipe: true, stream: last.stream, released: d.clear.To / pageBytes, size: d.clear.To - d.clear.To%pageBytes}
+	defer ahead.close() //nolint:errcheck // It has no file.
+	for ; d.clear.To < to; d.clear.To += pageBytes {
+		at, err := ahead.find(last.opening, d.clear.To, d.clear.To+pageBytes)
+		if err != nil {
+			return dadaFile{}, false, err
+		}
+		if at < d.clear.To+pageBytes {
+			d.clear.To = at
+			next, err := openDADAFile(ahead, at, d.overrides)
+			if isStreamError(err) {
+				return dadaFile{}, false, err
+			}
+			return next, err == nil && at < to, nil
+		}
+		if ahead.ended && ahead.size <= d.clear.To+pageBytes {
+			break
+		}
+		ahead.release(d.clear.To)
 	}
-	return next, err == nil, err
+	return dadaFile{}, false, nil
 }
 
-// checkJump refuses a spooled file that follows a gap, if the file after it lies within that gap.
+// checkJump refuses a spooled file that follows a gap, if the file after it shows that it belongs sooner.
 func (d *dadaReader) checkJump(file dadaFile) error {
 	end := d.origin + d.files[len(d.files)-1].end()
 	if !file.spooled || file.offset <= end {
@@ -102,8 +188,8 @@ func (d *dadaReader) checkJump(file dadaFile) error {
 	}
 	length := max(file.stated, d.files[len(d.files)-1].length())
 	next, found, err := d.headerAhead(file.start, file.start+min(length+pageBytes, dadaLookAhead))
-	if found && end <= next.offset && next.offset <= file.offset {
-		return file.errorf("by its OBS_OFFSET %s comes after the file that follows it", file.label())
+	if found && end <= next.offset && next.offset+next.overlap() < file.offset+next.start-next.headerSize-file.start {
+		return file.errorf("by its OBS_OFFSET %s leaves a gap, and then overlaps the file that follows it", file.label())
 	}
 	return err
 }
@@ -114,7 +200,8 @@ func (d *dadaReader) passFault(at int64, fault error) error {
 	last.stop = at
 	in, opening, reach := last.input, last.opening, 2*max(last.stated, last.length())+maxLostBytes
 	other, err := openDADAFile(in, at, d.overrides)
-	if err == nil && other.offset <= d.origin+last.offset && other.header.values["UTC_START"] != last.header.values["UTC_START"] {
+	restarts := err == nil && other.header.has("UTC_START") && other.offset <= d.origin+last.offset
+	if restarts && other.header.values["UTC_START"] != last.header.values["UTC_START"] {
 		return in.breakAt(at, fault) // it begins another observation
 	}
 	next := at

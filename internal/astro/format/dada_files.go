@@ -58,7 +58,7 @@ func openDADAFile(in *input, at int64, o Overrides) (dadaFile, error) {
 	f.stated = (&fields{values: header.values}).integer("FILE_SIZE", 0, 0, 1<<56)
 	// Numbers may differ from file to file. Samples do not match 8 bytes by chance.
 	f.opening = bytes.Clone(text[:min(max(bytes.IndexAny(text, "0123456789"), 8), 256)])
-	return f, nil
+	return f, f.checkWhole(text)
 }
 
 // splitDADA returns the files in a regular file, or the first in a pipe.
@@ -187,7 +187,7 @@ func (d *dadaReader) splitPipe(end int64) error {
 		case unread != nil:
 			return unread
 		case hidden >= 0:
-			at, err = hidden, last.lostHeader(hidden)
+			at, err = hidden, last.errorf("a header at byte %d is lost, or is not where the file before it ends", hidden)
 		case !isStray && at >= to:
 			d.searched = to
 			return nil

@@ -70,18 +70,12 @@ func openGUPPI(r *Recording) (sampleReader, error) {
 	if err != nil {
 		return nil, err
 	}
-	if second != nil && second.input == first.input && second.size != first.size {
-		g.notef("the first block of %s is left over from another set-up (its BLOCSIZE differs), and is left out", name)
-		first.leaveOutBlock()
-		first, second = second, nil
-	}
-	if second != nil && second.input == first.input && second.packet < first.packet {
-		third, err := g.peek(1)
+	if second != nil && second.input == first.input {
+		stray, err := g.leaveOutFirst(*first, *second, name)
 		if err != nil {
 			return nil, err
 		}
-		if len(third) > 0 && second.packet < third[0].packet && third[0].packet <= first.packet {
-			g.leaveOutMisdated(*first)
+		if stray {
 			first, second = second, nil
 		}
 	}
@@ -90,6 +84,26 @@ func openGUPPI(r *Recording) (sampleReader, error) {
 		blocks = append(blocks, *second)
 	}
 	return g, g.begin(blocks)
+}
+
+// leaveOutFirst leaves out a first block that the second does not follow, unless the third bears the first out.
+func (g *guppiReader) leaveOutFirst(first, second guppiBlock, name string) (bool, error) {
+	if second.size == first.size && second.packet >= first.packet {
+		return false, nil
+	}
+	third, err := g.peek(1)
+	switch {
+	case err != nil:
+		return false, err
+	case second.size != first.size && (len(third) == 0 || third[0].size != first.size):
+		g.notef("the first block of %s is left over from another set-up (its BLOCSIZE differs), and is left out", name)
+		first.leaveOutBlock()
+	case len(third) > 0 && second.packet < third[0].packet && third[0].packet <= first.packet:
+		g.leaveOutMisdated(first)
+	default:
+		return false, nil
+	}
+	return true, nil
 }
 
 // begin describes the recording from its first blocks, and places them.

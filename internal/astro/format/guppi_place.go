@@ -7,7 +7,7 @@ import (
 	"strings"
 )
 
-// This file gives GUPPI blocks their places in time. No lone block moves the reader's clock: one that jumps ahead is believed only if the next bears it out.
+// This file gives GUPPI blocks their places in time. No lone block moves the reader's clock: one that jumps ahead is believed only if those after it bear it out.
 
 // guppiConstants are the cards that all the blocks of one signal share.
 var guppiConstants = strings.Fields(`BLOCSIZE OVERLAP OBSFREQ OBSBW OBSNCHAN NPOL NBITS TBIN DATATYPE ENCODING PKTFMT PKTSIZE
@@ -25,7 +25,7 @@ func (g *guppiReader) place(b guppiBlock, later []guppiBlock) error {
 	last := g.blocks[len(g.blocks)-1]
 	switch previous := last.start / g.advance; {
 	case index <= previous:
-		return g.passRepeat(b, last)
+		return g.passRepeat(b, later, last)
 	case index > previous+1:
 		misdated, err := g.jumpsAlone(b, later, previous, index)
 		if misdated {
@@ -97,18 +97,33 @@ func (g *guppiReader) following(later []guppiBlock, n int) ([]guppiBlock, error)
 	return blocks[:min(n, len(blocks))], err
 }
 
-// jumpsAlone reports whether the block after one that jumps ahead goes on from before the jump.
-func (g *guppiReader) jumpsAlone(b guppiBlock, later []guppiBlock, previous, index int64) (bool, error) {
-	next, err := g.following(later, 1)
-	if len(next) == 0 || next[0].input != b.input {
-		return false, err
+// witnesses returns how many blocks are looked at, to judge one that is out of order.
+func (g *guppiReader) witnesses() int { return int(min(max(maxLostBytes/g.blockBytes, 3), 8)) }
+
+// indicesAfter returns those of the next n blocks of one input, but for any with a fault.
+func (g *guppiReader) indicesAfter(b guppiBlock, later []guppiBlock, n int) (indices []int64, next []guppiBlock, _ error) {
+	blocks, err := g.following(later, n)
+	for _, other := range blocks {
+		if index, fault := g.indexOf(other); fault == nil && other.input == b.input {
+			indices, next = append(indices, index), append(next, other)
+		}
 	}
-	nextIndex, fault := g.indexOf(next[0])
-	switch {
-	case fault != nil || nextIndex <= previous || nextIndex > index:
-		return false, nil
-	case nextIndex < index:
-		return true, nil
+	return indices, next, err
+}
+
+// jumpsAlone reports whether, soon after a block that jumps ahead, the blocks go on from before the jump. One that is merely late does not.
+func (g *guppiReader) jumpsAlone(b guppiBlock, later []guppiBlock, previous, index int64) (bool, error) {
+	indices, next, err := g.indicesAfter(b, later, g.witnesses())
+	latest := index
+	for i, other := range indices {
+		stays := i == 0 || i+1 < len(indices) && other < indices[i+1] && indices[i+1] <= latest
+		if previous < other && other < index+int64(i) && other < latest && stays && (other < index || other == previous+int64(i)+2) {
+			return true, nil
+		}
+		latest = max(latest, other)
+	}
+	if len(indices) == 0 || indices[0] != index {
+		return false, err
 	}
 	own, err1 := b.peek(b.offset, min(b.size, pieceBytes))
 	other, err2 := b.peek(next[0].offset, min(b.size, pieceBytes))
@@ -120,8 +135,20 @@ func (g *guppiReader) leaveOutMisdated(b guppiBlock) {
 	b.leaveOutBlock()
 }
 
-// passRepeat leaves out a block whose time has passed.
-func (g *guppiReader) passRepeat(b guppiBlock, last placedBlock) error {
+// passRepeat leaves out a block whose time has passed. A spooled pipe breaks if many in a row do so, since its clock has then stepped.
+func (g *guppiReader) passRepeat(b guppiBlock, later []guppiBlock, last placedBlock) error {
+	for n := 1; b.spooled; n++ {
+		indices, _, err := g.indicesAfter(b, later, n)
+		if err != nil {
+			return err
+		}
+		if len(indices) < n || indices[n-1] > last.start/g.advance {
+			break
+		}
+		if n == g.witnesses() {
+			return b.breakAt(b.begin, b.errorf("PKTIDX goes back to %d, and stays there", b.packet))
+		}
+	}
 	g.skipped++
 	if b.input != last.input || g.skipped > g.placed+1 {
 		return b.breakAt(b.begin, b.errorf("PKTIDX %d repeats earlier data; name each file once, or give --header PKTIDX= to take blocks in the order that they lie", b.packet))

@@ -33,8 +33,9 @@ type input struct {
 
 	// The rest is for a pipe that comes from a spool.
 	spooled, cutOff bool
-	lost            intake.Stretches
-	passed          Account
+	// lost has the bytes that read as zeros, and lostText those of them that looked like a DADA header.
+	lost, lostText intake.Stretches
+	passed         Account
 }
 
 const pageBytes = 1 << 20
@@ -118,6 +119,9 @@ func (in *input) reach(end int64) (int64, error) {
 			in.ended = true
 		case errors.Is(err, intake.ErrLost):
 			in.lost.Add(intake.Stretch{From: in.size - int64(n), To: in.size})
+			if damage, is := errors.AsType[*intake.Damage](err); is && findHeaderText(damage.AsFound) >= 0 {
+				in.lostText.Add(intake.Stretch{From: in.size - int64(n), To: in.size})
+			}
 			in.forget(max(in.lost[len(in.lost)-1].From, in.size-pageBytes), in.size)
 		case err != nil:
 			return 0, streamError{err}

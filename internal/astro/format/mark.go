@@ -3,6 +3,8 @@ package format
 import (
 	"math"
 	"slices"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/spool/intake"
 )
 
 // This file lets a pipe whose bytes are kept elsewhere be read again from some batch on, though most of those before it are gone.
@@ -27,6 +29,14 @@ type Mark struct {
 
 	// Survey is nil if the coding was stated, or the mark is release 0.5.0's. The coding is then trusted.
 	Survey *surveyMark `json:"survey,omitempty"`
+}
+
+// FirstMark returns the mark of the start. Unlike the zero Mark, it gives the same start time though the first frames are lost since.
+func (r *Recording) FirstMark() (m Mark) {
+	if v, is := r.samples.(*vdifReader); is {
+		m.VDIF.Origin = v.origin
+	}
+	return m
 }
 
 // Mark returns that of the batch which has just been read from some sample on. One near either end of the pipe has none.
@@ -103,7 +113,7 @@ func (d *dadaReader) mark(m *Mark) {
 func (d *dadaReader) resume(m Mark) error {
 	f := d.files[0]
 	d.files, d.lost, d.searched, d.surveyed = nil, m.DADA.Lost, m.DADA.Searched, m.DADA.Searched
-	d.survey = d.survey.resumed(m.Survey)
+	d.survey, d.clear = d.survey.resumed(m.Survey), intake.Stretch{}
 	for _, place := range m.DADA.Files {
 		f.start, f.stop, f.offset, f.stated = place.Start, place.Stop, place.Offset, place.Size
 		d.files = append(d.files, f)
@@ -133,7 +143,7 @@ func (g *guppiReader) mark(m *Mark) {
 
 func (g *guppiReader) resume(m Mark) error {
 	g.blocks, g.placed, g.skipped, g.offset = nil, m.GUPPI.Placed, m.GUPPI.Skipped, m.GUPPI.Offset
-	g.survey = g.survey.resumed(m.Survey)
+	g.files, g.survey = g.inputs, g.survey.resumed(m.Survey)
 	for _, b := range m.GUPPI.Blocks {
 		g.blocks = append(g.blocks, placedBlock{g.inputs[0], b.Offset, b.Start, b.Holed})
 	}
@@ -149,17 +159,20 @@ type vdifMark struct {
 	Frames    int64 `json:"frames"`
 	Framed    int64 `json:"framed"`
 	Misdated  int64 `json:"misdated"`
+	// Origin is the first frame's time, in case that frame is lost since. Release 0.5.0 did not write it.
+	Origin stamp `json:"origin,omitempty"`
 }
 
 func (v *vdifReader) mark(m *Mark) {
 	first, t := v.chunks[0], &v.tally
 	m.From = first.offset - first.offset%pageBytes
-	m.VDIF = vdifMark{first.offset, v.scanned, first.before, t.topNumber, t.frames, t.framed, t.misdated}
+	m.VDIF = vdifMark{first.offset, v.scanned, first.before, t.topNumber, t.frames, t.framed, t.misdated, v.origin}
 }
 
 func (v *vdifReader) resume(m Mark) error {
 	was, t := m.VDIF, &v.tally
 	v.chunks, v.unjudged, v.scanned, v.tail, t.topNumber = nil, nil, was.From, was.Before, was.TopNumber
+	v.complete, v.last, v.TrailingGap, v.late, v.unframed = false, v.origin, 0, vdifRun{}, vdifRun{}
 	v.framedTo = was.From + v.model.frameBytes() // the chunk may begin within a frame
 	for v.scanned < was.Scanned && !v.complete {
 		if err := v.scanPipe(); err != nil {

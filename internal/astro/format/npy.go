@@ -60,6 +60,7 @@ func toFloat32[T uint8 | uint16 | float64](dst []float32, src []byte) error {
 type npyReader struct {
 	*input
 	npyType
+	recording   *Recording
 	meta        *signal.Meta
 	notef       func(format string, args ...any)
 	headerSize  int64
@@ -83,7 +84,7 @@ func openNPY(r *Recording) (sampleReader, error) {
 	if err := o.allow("NumPy", "--kind"); err != nil {
 		return nil, err
 	}
-	n := &npyReader{input: r.inputs[0], meta: m, notef: r.notef}
+	n := &npyReader{input: r.inputs[0], recording: r, meta: m, notef: r.notef}
 	if len(r.inputs) > 1 {
 		return nil, n.errorf(".npy files do not say how they follow each other; ingest one, then add the others with --append")
 	}
@@ -296,7 +297,7 @@ func (n *npyReader) readCoded(dst []byte, offset int64) error {
 	n.toOwnOrder(raw)
 	n.noteSizes(raw)
 	if n.narrow != nil {
-		if err := n.narrow(signal.As[float32](dst), raw); err != nil {
+		if err := n.recording.narrow(signal.As[float32](dst), raw, n.narrow); err != nil {
 			return n.errorf("%w; if that will do, convert the array with astype('float32')", err)
 		}
 	}

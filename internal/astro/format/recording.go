@@ -43,6 +43,7 @@ type Recording struct {
 	overrides Overrides
 	samples   sampleReader
 	next      int64 // the sample that a pipe has reached
+	underWay  bool  // a pipe has passed its first batch
 	head      int64 // as in a Mark
 
 	mu    sync.Mutex
@@ -166,7 +167,7 @@ func (r *Recording) Read(dst []byte, from, to int64) (n int64, gaps []signal.Gap
 		return 0, nil, errs.Invalid.Errorf("a batch cannot start at sample %d: use a multiple of 8", from)
 	}
 	if r.Pipe {
-		r.next = to
+		r.next, r.underWay = to, from > 0
 	}
 	b := newBatch(dst, &r.Meta, from, to)
 	if err := r.samples.fill(b); err != nil {

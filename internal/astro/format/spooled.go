@@ -2,6 +2,7 @@ package format
 
 import (
 	"errors"
+	"io"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/spool/intake"
 )
@@ -43,7 +44,19 @@ type Account struct {
 func OpenSpool(name string, spool Spool, overrides Overrides, m Mark) (*Recording, error) {
 	in := &input{name: name, pipe: true, stream: spool.Read, spooled: true, cutOff: spool.CutOff}
 	r := &Recording{overrides: overrides, Pipe: true, inputs: []*input{in}}
+	if m.Sample > 0 { // the bytes after the head may be gone, and must not be searched
+		in.stream = func(p []byte, at int64) (int, error) {
+			if at >= m.Head {
+				return 0, io.EOF
+			}
+			return spool.Read(p, at)
+		}
+	}
 	err := r.readHeaders()
+	in.stream = spool.Read
+	if v, is := r.samples.(*vdifReader); is && err == nil && m.VDIF.Origin != 0 {
+		v.beginAt(m.VDIF.Origin)
+	}
 	r.head = roundUp(in.size, pageBytes) + pageBytes // how far a reader looks depends a little on how the bytes arrive
 	if err == nil && m.Sample > 0 {
 		r.head, r.next = m.Head, m.Sample

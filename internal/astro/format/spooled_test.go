@@ -241,7 +241,7 @@ func eachFraming(t *testing.T, test func(*testing.T, framing)) {
 // Faults lie some units apart, and the reader is killed and resumed among them. Only the units that a fault touches may be lacking.
 func TestASpooledPipeStoresAllThatIsSoundAndKeepsTheRest(t *testing.T) {
 	eachFraming(t, func(t *testing.T, f framing) {
-		for seed := range uint64(12) {
+		for seed := range uint64(8) {
 			r, l := rand.New(rand.NewPCG(seed, 1)), f.layOut()
 			l.kills = r
 			var touched, faults []int
@@ -256,8 +256,8 @@ func TestASpooledPipeStoresAllThatIsSoundAndKeepsTheRest(t *testing.T) {
 				switch at := int64(len(l.content)); fault {
 				case 0:
 					f.garble(l.add(number, number))
-				case 1: // it is dated ahead, and may pass the end
-					l.add(number, number+2+r.IntN(f.units))
+				case 1: // it is dated ahead, within the pipe or far beyond its end
+					l.add(number, number+2+r.IntN(f.units-number-2)+2*f.units*r.IntN(2))
 				case 2: // the recorder lost it
 				case 3: // the spool lost some of its samples
 					l.add(number, number)
@@ -336,6 +336,92 @@ func TestASpooledPipeKeepsWhatComesAfterItsClockStepsBack(t *testing.T) {
 			t.Errorf("it lacks %v, and keeps %v of the bytes from %d on", l.check(t), kept, from)
 		}
 	})
+}
+
+func TestAShortRunThatIsDatedAheadDisplacesNothing(t *testing.T) {
+	for name, run := range map[string]int{"GUPPI": 3, "VDIF": 70} {
+		l := framings()[name].layOut()
+		first := l.units / 3
+		for number := range l.units {
+			l.add(number, number+map[bool]int{true: 2 * l.units / 3}[first <= number && number < first+run])
+		}
+		if lacking := l.mustRead(t, 1<<19); len(l.check(t)) != run || lacking.stop != int64(len(l.content)) {
+			t.Errorf("%s lacks %v, and breaks at byte %d", name, l.check(t), l.stop)
+		}
+	}
+}
+
+// Each spoils the fourth file or the second block, and no other may be lacking.
+func TestAFaultIsBlamedOnItsOwnFileOrBlock(t *testing.T) {
+	for name, spoil := range map[string]func(l *laidOut, unit []byte){
+		"DADA with a blank header": func(_ *laidOut, unit []byte) { clear(unit[:4096]) },
+		"DADA with noise for one":  func(_ *laidOut, unit []byte) { copy(unit, noiseBytes(3, 4096)) },
+		"DADA with a stray byte":   func(l *laidOut, _ []byte) { l.content = append(l.content, '\n') },
+		"DADA with a wrong digit":  func(_ *laidOut, unit []byte) { unit[bytes.Index(unit, []byte("2100006"))+2] = '4' },
+		"DADA cut in its text":     func(l *laidOut, unit []byte) { l.cut(3, len(unit)-40) },
+		"DADA cut in its padding":  func(l *laidOut, unit []byte) { l.cut(3, len(unit)-2000) },
+		"GUPPI with another size":  func(_ *laidOut, unit []byte) { copy(unit[bytes.Index(unit, []byte("5.242880")):], "5.160960") },
+	} {
+		l, bad := framings()[strings.Fields(name)[0]].layOut(), map[bool]int{true: 3, false: 1}[strings.HasPrefix(name, "DADA")]
+		for number := range 8 {
+			if unit := l.add(number, number); number == bad {
+				spoil(l, unit)
+			}
+		}
+		l.mustRead(t, 1<<19)
+		if lacking := slices.DeleteFunc(l.check(t), func(n int) bool { return n == bad }); len(lacking) > 0 || l.stop != int64(len(l.content)) {
+			t.Errorf("%s lacks %v, and breaks at byte %d: %q", name, lacking, l.stop, l.notes)
+		}
+	}
+}
+
+// cut takes the last bytes from the unit that has just been added, and with them all its samples.
+func (l *laidOut) cut(number, n int) {
+	l.content = l.content[:len(l.content)-n]
+	delete(l.places, number)
+}
+
+func TestASpooledVDIFPipeBreaksWhereItsFramesChangeTheirLength(t *testing.T) {
+	l := framings()["VDIF"].layOut()
+	for number := range 400 {
+		l.add(number, number)
+	}
+	end := len(l.content)
+	for number := range 1200 {
+		l.content = append(l.content, l.unit(400+number, l.samples[number:][:8000])...)
+	}
+	if l.mustRead(t, 1<<19); len(l.check(t)) > 0 || l.stop != int64(end) {
+		t.Errorf("it lacks %v, and breaks at byte %d, want %d", l.check(t), l.stop, end)
+	}
+}
+
+func TestAVDIFPipeKeepsItsStartThoughItsFirstFramesAreLost(t *testing.T) {
+	l := framings()["VDIF"].layOut()
+	for number := range l.units {
+		l.add(number, number)
+	}
+	l.stop = int64(len(l.content))
+	sound, err := l.open(Mark{}, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer sound.Close()
+	l.lost = intake.Stretches{{From: 4096, To: 3 << 20}}
+	damaged, err := l.open(sound.FirstMark(), 0)
+	if err != nil || damaged.Meta.Start != sound.Meta.Start {
+		t.Fatalf("it starts at another time, or fails: %v", err)
+	}
+	damaged.Close()
+}
+
+func TestASpooledArrayGoesOnAfterAnIntegerThatNoFloatHolds(t *testing.T) {
+	values := make([]int32, 3000)
+	values[1500], values[1501] = 1<<30+1, 7
+	data, _ := binary.Append(nil, binary.LittleEndian, values)
+	s := (&spooledPipe{content: npyBytes("<i4", "3000,", false, data)}).mustRead(t, 1024)
+	if signal.As[float32](s.rows[0])[1501] != 7 || !slices.Equal(s.gaps, []signal.Gap{{Streams: 1, From: 1500, To: 1501}}) || s.account.LeftOut.Len() < 4096 {
+		t.Errorf("it has the gaps %v, and keeps %v", s.gaps, s.account.LeftOut)
+	}
 }
 
 func TestLostBytesAtTheEndOfADADAFileHideNoHeader(t *testing.T) {

@@ -39,6 +39,9 @@ type vdifReader struct {
 	scanned     int64      // bytes indexed
 	delivered   stamp      // how far a pipe has been read
 	framedTo    int64      // where a pipe's last frame ends
+	late        vdifRun    // chunks most of whose frames came too late
+	unframed    vdifRun    // chunks of junk
+	fullSecond  int64      // the last second that had a frame numbered one too high
 	barrenFrom  int64      // where the chunks begin that have had no sample since, or 0
 }
 
@@ -100,13 +103,19 @@ func (v *vdifReader) setStart() error {
 		return v.inputs[0].errorf("at %.10g samples a second, a second is not a whole number of %d-sample frames; give the right --sample-rate", m.Rate, v.length)
 	}
 	firstValid := v.origin
-	v.origin = v.withInvalid(firstValid, -1)
+	v.beginAt(v.withInvalid(firstValid, -1))
 	v.LeadingGap = v.step(firstValid) * v.length
-	if v.delivered = v.origin; v.overrides.Start != "" {
+	if v.overrides.Start != "" {
 		return nil
 	}
-	v.startAfter(signal.FromElapsed(v.origin.second()), v.origin.number()*v.length)
 	return v.checkClocks()
+}
+
+func (v *vdifReader) beginAt(origin stamp) {
+	v.origin, v.delivered = origin, origin
+	if v.overrides.Start == "" {
+		v.startAfter(signal.FromElapsed(origin.second()), origin.number()*v.length)
+	}
 }
 
 // checkIndex sets the signal's end, and refuses frames that do not fit what was decided about it.
@@ -120,6 +129,12 @@ func (v *vdifReader) checkIndex() error {
 		if seen && v.slots[thread] == 0 && len(v.overrides.Threads) == 0 {
 			return in.errorf("thread %d began after the pipe's streams were settled; record to a file and ingest that, or leave it out with --threads", thread)
 		}
+	}
+	if v.late.chunks >= vdifPipeSlack {
+		return in.breakAt(v.late.from, in.errorf("the frames' times go back, and stay there"))
+	}
+	if v.unframed.reshaped {
+		return in.breakAt(v.unframed.from, in.errorf("the frames change their length, channels or bits"))
 	}
 	if err := v.checkSetups(); err != nil {
 		return v.breakAtFirst(v.changesSetup, err)
@@ -157,7 +172,7 @@ func (v *vdifReader) steps() int64 { return v.step(v.end) + 1 }
 
 func (v *vdifReader) reach(to int64) (int64, error) {
 	end := v.stamp((to + v.length - 1) / v.length)
-	for !v.complete && (len(v.chunks) < vdifPipeSlack || v.chunks[len(v.chunks)-vdifPipeSlack].clock < end) {
+	for !v.complete && v.clock() < end {
 		if err := cmp.Or(v.scanPipe(), v.checkIndex()); err != nil {
 			return 0, err
 		}
@@ -267,7 +282,7 @@ func (v *vdifReader) recode(payload []byte, mask vdifMask) error {
 		mask.blank(payload, v.model.channels(), coding.SampleBits())
 	}
 	if coding.Bits == 32 {
-		if err := integersToFloat32[int32](signal.As[float32](payload), payload); err != nil {
+		if err := v.narrow(signal.As[float32](payload), payload, integersToFloat32[int32]); err != nil {
 			return v.inputs[0].errorf("32 bits are not read unless they fit a float: %w; requantise the recording to 16 bits", err)
 		}
 	}

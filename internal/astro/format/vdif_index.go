@@ -213,9 +213,7 @@ func (v *vdifReader) scanPipe() error {
 	}
 	if len(data) == 0 {
 		v.addUnjudged(noStamp)
-		for i := max(0, len(v.chunks)-vdifPipeSlack); i < len(v.chunks); i++ {
-			v.leaveOutEarly(i, max(v.clock(), v.tail))
-		}
+		v.judgeLastChunks()
 		v.finishScan()
 		return nil
 	}
@@ -245,10 +243,10 @@ func (v *vdifReader) addUnjudged(after stamp) {
 	if c.empty() {
 		return
 	}
-	c.clock = max(v.clock(), min(c.median, c.before))
+	c.clock = v.clockAfter(c)
 	v.add(*c)
 	if judged := len(v.chunks) - 1 - vdifPipeSlack; judged >= 0 {
-		v.leaveOutEarly(judged, c.clock)
+		v.leaveOutEarly(judged, c.clock, v.slackSteps())
 	}
 }
 

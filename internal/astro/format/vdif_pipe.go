@@ -7,8 +7,8 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/spool/intake"
 )
 
-// This file judges the frames of a pipe, which can't be sorted as a file's are. The reader's clock is the time that most frames of a chunk,
-// and the frame before those, have reached. So no lone frame moves it. A frame that is behind what has been delivered,
+// This file judges the frames of a pipe, which can't be sorted as a file's are. The reader's clock is the time that most frames have reached,
+// in each of the latest vdifPipeSlack chunks. So neither a lone frame nor a short run of them moves it. A frame that is behind what has been delivered,
 // or far ahead of the clock, is left out.
 
 // clock returns how far the pipe has come.
@@ -17,6 +17,31 @@ func (v *vdifReader) clock() stamp {
 		return noStamp
 	}
 	return v.chunks[len(v.chunks)-1].clock
+}
+
+// clockAfter returns the clock once one more chunk is added.
+func (v *vdifReader) clockAfter(c *vdifChunk) stamp {
+	if len(v.chunks) < vdifPipeSlack-1 {
+		return v.clock()
+	}
+	least := c.median
+	for _, before := range v.chunks[len(v.chunks)-(vdifPipeSlack-1):] {
+		least = min(least, before.median)
+	}
+	return max(v.clock(), least)
+}
+
+// slackSteps returns how far a sound frame may be ahead of the clock, once the slack has followed it.
+func (v *vdifReader) slackSteps() int64 {
+	return 2 * vdifPipeSlack * v.chunkBytes() / v.model.frameBytes()
+}
+
+// vdifRun is the latest chunks of a spooled pipe, if each has had one fault, which began at some byte.
+type vdifRun struct {
+	chunks int
+	from   int64
+	// reshaped says that junk has proved to be frames of another shape.
+	reshaped bool
 }
 
 // bytesOf returns where one of a chunk's frames lies in its input.
@@ -56,11 +81,26 @@ func (v *vdifReader) account(c *vdifChunk, found vdifFrames) {
 			barren = false
 		}
 	}
-	v.framedTo = max(v.framedTo, c.offset+found.end)
+	if found.framed > 0 {
+		v.framedTo = max(v.framedTo, c.offset+found.end)
+	}
+	v.noteUnframed(c, found.framed == 0 && !barren)
 	v.noteBarren(c, barren)
 	v.markStrays(c, found)
 	for _, h := range found.others {
 		v.noteOtherThread(h.thread())
+	}
+}
+
+// noteUnframed looks, once a run of junk is as long as the slack, whether the recorder has gone on with frames of another shape.
+func (v *vdifReader) noteUnframed(c *vdifChunk, junk bool) {
+	if !junk {
+		v.unframed = vdifRun{}
+		return
+	}
+	v.unframed.chunks, v.unframed.from = v.unframed.chunks+1, v.framedTo
+	for at := 0; v.unframed.chunks == vdifPipeSlack && at < len(c.held) && !v.unframed.reshaped; at++ {
+		v.unframed.reshaped = beginsFrames(c.held[at:], 3)
 	}
 }
 
@@ -83,15 +123,15 @@ func (v *vdifReader) noteOtherThread(thread int) {
 	}
 }
 
-// markStrays leaves out the frames of a thread that began after the streams were settled, and a few whose numbers no second has.
-// Many of those show a wrong rate, which checkIndex refuses.
+// markStrays leaves out the frames of a thread that began after the streams were settled, and those whose numbers no second has.
+// But if those fill the first second, or come in each, they show a wrong rate, which checkIndex refuses.
 func (v *vdifReader) markStrays(c *vdifChunk, found vdifFrames) {
-	const fewStrays = 2
 	perSecond, chosen := v.perSecond, v.overrides.Threads
 	if perSecond == 0 {
 		perSecond = int64(math.Ceil(v.overrides.Rate / float64(v.length)))
 	}
 	var misnumbered []int
+	var recurs bool
 	for i, f := range found.valid {
 		switch {
 		case len(chosen) > 0 && !slices.Contains(chosen, f.thread):
@@ -101,9 +141,13 @@ func (v *vdifReader) markStrays(c *vdifChunk, found vdifFrames) {
 			c.misdated = append(c.misdated, i)
 		case perSecond > 0 && f.stamp.number() >= perSecond:
 			misnumbered = append(misnumbered, i)
+			if f.stamp.number() == perSecond {
+				recurs, v.fullSecond = recurs || v.fullSecond == f.stamp.second()-1, f.stamp.second()
+			}
 		}
 	}
-	if len(misnumbered) <= fewStrays {
+	borneOut := v.perSecond > 0 && v.clock() != noStamp && v.step(v.clock()) > v.perSecond
+	if !recurs && (borneOut || 2*len(misnumbered) <= len(found.valid)) {
 		c.misdated = append(c.misdated, misnumbered...)
 		v.tally.misdated += int64(len(misnumbered))
 	}
@@ -117,10 +161,18 @@ func (v *vdifReader) leaveOutUnplaced(c *vdifChunk) {
 	if late {
 		v.notef("some frames came too late on the pipe to be placed, and are left out")
 	}
+	if c.median >= v.delivered {
+		v.late = vdifRun{}
+	} else if c.spooled {
+		v.late.chunks++
+	}
 	if !c.spooled || !late && len(c.misdated) == 0 {
 		return
 	}
 	v.eachFrame(c, func(_ int, f vdifFrame, out bool) {
+		if v.late.chunks > 0 && v.late.from == 0 && f.stamp < v.delivered {
+			v.late.from = c.offset + f.at
+		}
 		wanted := len(v.overrides.Threads) == 0 || slices.Contains(v.overrides.Threads, f.thread)
 		if wanted && (out || f.stamp < v.delivered) {
 			c.leaveOut(c.bytesOf(f))
@@ -128,13 +180,46 @@ func (v *vdifReader) leaveOutUnplaced(c *vdifChunk) {
 	})
 }
 
-// leaveOutEarly marks as misdated the frames of a chunk that are still far ahead of the clock, now that the pipe has gone on or ended.
-func (v *vdifReader) leaveOutEarly(chunk int, clock stamp) {
+// judgeLastChunks judges those that no slack will follow, by the latest frame that is in order.
+func (v *vdifReader) judgeLastChunks() {
+	last := v.chunks[max(0, len(v.chunks)-vdifPipeSlack):]
+	if len(last) == 0 || v.perSecond == 0 {
+		return
+	}
+	clock, slack := max(v.clock(), v.tail, last[len(last)-1].median), v.slackSteps()
+	for i := range last {
+		v.leaveOutEarly(len(v.chunks)-len(last)+i, clock, slack)
+	}
+	if len(v.pipeSpacing.successor) == 0 { // its frames are out of order all through
+		return
+	}
+	before := noStamp
+	for i := range last {
+		v.eachFrame(&last[i], func(_ int, f vdifFrame, out bool) {
+			if !out && before != noStamp && v.adjoin(before, f.stamp) {
+				clock = max(clock, f.stamp)
+			}
+			before = f.stamp
+		})
+	}
+	for i := range last {
+		v.leaveOutEarly(len(v.chunks)-len(last)+i, clock, vdifPipeSlack)
+	}
+}
+
+// adjoin reports whether two frames are at most a step apart.
+func (v *vdifReader) adjoin(a, b stamp) bool {
+	apart := v.step(a) - v.step(b)
+	return a != noStamp && b != noStamp && max(apart, -apart) <= 1
+}
+
+// leaveOutEarly marks as misdated the frames of a chunk that are still over some steps ahead of the clock, now that the pipe has gone on or ended.
+func (v *vdifReader) leaveOutEarly(chunk int, clock stamp, steps int64) {
 	c := &v.chunks[chunk]
 	if c.last <= clock || v.perSecond == 0 {
 		return
 	}
-	latest := v.stamp(max(v.step(clock), 0) + vdifPipeSlack*v.chunkBytes()/v.model.frameBytes())
+	latest := v.stamp(max(v.step(clock), 0) + steps)
 	if c.last <= latest {
 		return
 	}
@@ -236,12 +321,8 @@ func (v *vdifReader) claimOf(c *vdifChunk, frames []vdifFrame, i int) vdifClaim 
 	if i+1 < len(frames) {
 		after = frames[i+1].stamp
 	}
-	beside := func(other stamp) bool {
-		apart := v.step(other) - v.step(frames[i].stamp)
-		return other != noStamp && max(apart, -apart) <= 1
-	}
 	from, to := c.bytesOf(frames[i])
-	return vdifClaim{from, to, beside(before) || beside(after)}
+	return vdifClaim{from, to, v.adjoin(before, frames[i].stamp) || v.adjoin(frames[i].stamp, after)}
 }
 
 // admit reports whether a frame takes its place, which may hold a different one.

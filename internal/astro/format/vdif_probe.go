@@ -25,13 +25,23 @@ func isVDIF(in *input) (bool, error) {
 	return fill > 0 && in.size-fill < int64(len(vdifFill)), err
 }
 
-// firstVDIFFrame returns the offset of a frame near the start, or -1. The format
-// has no magic, so it takes more to believe in a frame that follows junk.
+// firstVDIFFrame returns the offset of a frame near the start, or after bytes there that are lost. Otherwise it returns -1.
 func firstVDIFFrame(in *input) (int64, error) {
 	start, err := skipVDIFFill(in)
-	if err != nil {
-		return -1, err
+	for err == nil {
+		at, err := vdifFrameNear(in, start)
+		lost := in.lostWithin(start, in.size)
+		if at >= 0 || err != nil || len(lost) == 0 {
+			return at, err
+		}
+		start = lost[0].To
 	}
+	return -1, err
+}
+
+// vdifFrameNear returns the offset of a frame at or soon after some byte, or -1. The format
+// has no magic, so it takes more to believe in a frame that follows junk.
+func vdifFrameNear(in *input, start int64) (int64, error) {
 	head, err := in.peek(start, vdifHeaderSize)
 	first := parseVDIF(head)
 	length := first.frameBytes()

@@ -24,6 +24,8 @@ type Tap struct {
 	null   int
 	// shown says that the last Peek left its bytes in the pipe.
 	shown bool
+	// packet is nil unless the file is a socket of packets, which must each be read whole. waiting is what is left of the last.
+	packet, waiting []byte
 }
 
 // NewTap returns a Tap, which the caller must close.
@@ -33,11 +35,24 @@ func NewTap(pipe *os.File) *Tap {
 		_, _ = unix.FcntlInt(uintptr(t.copies[1]), unix.F_SETPIPE_SZ, pipeBytes) //nolint:gosec // A descriptor is not negative.
 		t.null, _ = unix.Open(os.DevNull, unix.O_WRONLY|unix.O_CLOEXEC, 0)
 	}
+	_ = control(pipe, func(fd int) error { // which fails unless it is a socket
+		kind, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TYPE)
+		if err == nil && kind != unix.SOCK_STREAM {
+			t.packet = make([]byte, pipeBytes)
+		}
+		return err
+	})
 	return t
 }
 
-// Peek returns the next bytes of a Readable file, or io.EOF. They stay in a pipe or a socket until Pass is called.
+// Holds reports whether Peek has bytes to give, though the file may not be Readable.
+func (t *Tap) Holds() bool { return len(t.waiting) > 0 }
+
+// Peek returns the next bytes of a Readable file, or io.EOF. They stay in a pipe or a stream's socket until Pass is called.
 func (t *Tap) Peek(p []byte) (n int, err error) {
+	if t.packet != nil {
+		return t.peekPacket(p)
+	}
 	err = control(t.pipe, func(fd int) error {
 		copied, err := unix.Tee(fd, t.copies[1], len(p), unix.SPLICE_F_NONBLOCK)
 		if err == nil {
@@ -53,11 +68,26 @@ func (t *Tap) Peek(p []byte) (n int, err error) {
 	switch {
 	case errors.Is(err, unix.EAGAIN) || errors.Is(err, unix.EINTR):
 		return 0, nil
-	case err != nil: // it is a device
+	case errors.Is(err, unix.ENOTSOCK): // it is a device, or a pipe that can't be copied
 		return t.pipe.Read(p)
+	case err != nil:
+		return 0, &os.PathError{Op: "read", Path: t.pipe.Name(), Err: err}
 	case n == 0:
 		return 0, io.EOF
 	}
+	return n, nil
+}
+
+func (t *Tap) peekPacket(p []byte) (int, error) {
+	if len(t.waiting) == 0 {
+		n, err := t.pipe.Read(t.packet)
+		if n == 0 {
+			return 0, err
+		}
+		t.waiting = t.packet[:n]
+	}
+	n := copy(p, t.waiting)
+	t.waiting = t.waiting[n:]
 	return n, nil
 }
 

@@ -16,6 +16,9 @@ func NewTap(pipe *os.File) *Tap { return &Tap{pipe} }
 // Peek returns the next bytes of a Readable file, or io.EOF.
 func (t *Tap) Peek(p []byte) (int, error) { return t.pipe.Read(p) }
 
+// Holds reports false on this system.
+func (*Tap) Holds() bool { return false }
+
 // Pass does nothing on this system.
 func (*Tap) Pass(int) error { return nil }
 

@@ -20,6 +20,9 @@ from .origin import origin_of, privacy_of
 # The options that the command spells otherwise.
 FLAGS = {"freq_mhz": "freq", "bw_mhz": "bw", "sample_rate_hz": "sample-rate", "from_": "from"}
 
+# A stream that begins with more bytes than these is a file's, and otherwise may be a header and some arrays.
+HEADER_BYTES = 64 << 10
+
 # A command ends only when every copy of its input's pipe is closed. So a process that forks must not leave one to its
 # child, and must not fork while it has the command's own ends of the pipes open.
 _inputs: weakref.WeakSet[IO[bytes]] = weakref.WeakSet()
@@ -58,7 +61,8 @@ def run_command(
 def pipe_to_ingest(cluster: Cluster, name: str, chunks: Iterable[Any], options: Mapping[str, Any]) -> Any:
     """Write some buffers to `chirpdb ingest`, which spools them. Its notes become warnings as they come."""
     lines: list[str] = []
-    options = {**options, "unknown_origin": True}  # bytes may be an array's too
+    chunks, has_arrays = _with_arrays(chunks)
+    options = {**options, "unknown_origin": has_arrays or None}
     with _start(cluster, "ingest", [name, "-"], options, group=0) as command:  # so that Ctrl-C reaches it once
         assert command.stdin
         assert command.stdout
@@ -88,12 +92,38 @@ def pipe_to_ingest(cluster: Cluster, name: str, chunks: Iterable[Any], options: 
             raise failure
 
 
+def _with_arrays(chunks: Iterable[Any]) -> tuple[Iterator[Any], bool]:
+    """Return the chunks, and whether an array comes before there are more bytes than a header has."""
+    rest, size = iter(chunks), 0
+    first: list[Any] = []
+    failure = None
+    try:
+        while size <= HEADER_BYTES and not any(isinstance(chunk, np.ndarray) for chunk in first[-1:]):
+            chunk = next(rest)
+            first.append(chunk if isinstance(chunk, np.ndarray) else bytes(memoryview(chunk)))  # it may be reused
+            size += len(first[-1])
+    except StopIteration:
+        pass
+    except Exception as error:
+        failure = error
+
+    def again() -> Iterator[Any]:
+        yield from first
+        if failure:
+            raise failure
+        yield from rest
+
+    return again(), any(isinstance(chunk, np.ndarray) for chunk in first[-1:])
+
+
 def _vetted(chunks: Iterable[Any], cluster: Cluster, options: Mapping[str, Any]) -> Iterator[Any]:
     """Yield the chunks, and refuse one that `Client.ingest` would refuse, or would keep more private."""
     public = set()
     for chunk in chunks:
         if np.ma.is_masked(chunk):
             raise errors.Invalid("a chunk has masked values: say what they are, as with chunk.filled(0)")
+        if isinstance(chunk, np.ndarray) and not options["unknown_origin"] and options.get("project") is None:
+            raise errors.Invalid("an array may have private samples, and these chunks began as a file: give project=")
         source = origin_of(chunk).signal if isinstance(chunk, np.ndarray) else None
         if source is not None and options.get("project") is None and (source._cluster.id, source.ref) not in public:
             if privacy_of([source], cluster).get("private_origin"):

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 )
@@ -26,6 +27,13 @@ func List(root string) (dirs []string) {
 		}
 	}
 	return dirs
+}
+
+// Began returns when a spool's first byte came, by its directory's name. That is the zero time if it has been renamed.
+func Began(dir string) time.Time {
+	stamp, _, _ := strings.Cut(strings.TrimPrefix(filepath.Base(dir), dirPrefix), "-")
+	at, _ := time.Parse(dirTime, stamp)
+	return at
 }
 
 // Is reports whether a path is a spool's directory.

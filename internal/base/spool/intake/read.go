@@ -18,6 +18,14 @@ import (
 // ErrLost comes with a count of zeros, which stand for bytes that the spool does not have, or can't vouch for.
 var ErrLost = errs.Corrupt.Errorf("the spool has lost some bytes")
 
+// Damage is ErrLost for bytes that the disk gave, and that fail their checksum. They are no samples, but may show what was there.
+type Damage struct{ AsFound []byte }
+
+func (*Damage) Error() string { return ErrLost.Error() }
+
+// Unwrap returns ErrLost.
+func (*Damage) Unwrap() error { return ErrLost }
+
 // readRetries is how often reads that fail in a row are repeated, before their bytes count as lost.
 const readRetries = 3
 
@@ -86,6 +94,7 @@ func (s *Spool) readPart(ctx context.Context, p *part, dst []byte, at int64) (in
 	defer scratch.Release()
 	first := at - (at-p.From)%pageBytes
 	page := scratch.Bytes[:min(pageBytes, p.To-first)]
+	clear(page)
 	sound, err := s.readPatiently(ctx, p, page, first)
 	if err != nil {
 		return 0, err
@@ -102,7 +111,7 @@ func (s *Spool) readPart(ctx context.Context, p *part, dst []byte, at int64) (in
 		p.damaged = true
 	})
 	clear(dst[:wanted.Len()])
-	return int(wanted.Len()), ErrLost
+	return int(wanted.Len()), &Damage{slices.Clone(page[at-first : wanted.To-first])}
 }
 
 // readPatiently is readPage for a disk whose failure may pass. If it does not, a pipe that is this process's own must go on without those bytes.

@@ -463,3 +463,25 @@ func TestStretchesAgreeWithASetOfBytes(t *testing.T) {
 		}
 	}
 }
+
+func TestASocketLosesNoPacketsEndAndHidesNoReset(t *testing.T) {
+	for kind, want := range map[int]error{syscall.SOCK_SEQPACKET: nil, syscall.SOCK_STREAM: syscall.ECONNRESET} {
+		pair, err := syscall.Socketpair(syscall.AF_UNIX, kind, 0)
+		must(t, err)
+		r, w := os.NewFile(uintptr(pair[0]), "r"), os.NewFile(uintptr(pair[1]), "w")
+		if want != nil { // a socket that is closed with bytes unread resets its peer
+			_, err = r.Write([]byte("unread"))
+			must(t, err)
+		}
+		s := recorded{Spool: Take(r, t.TempDir(), 0, nil, func(string) {}), t: t, data: noise(3 << 20)}
+		for packet := range slices.Chunk(s.data, 8032) {
+			_, err = w.Write(packet)
+			must(t, err)
+		}
+		s.wantBytes(0, len(s.data))
+		if err := errors.Join(w.Close(), s.Drain(t.Context())); !errors.Is(err, want) {
+			t.Errorf("it ends with %v, want %v", err, want)
+		}
+		s.Release()
+	}
+}

@@ -90,9 +90,16 @@ func (t *taker) notef(format string, args ...any) {
 	}
 }
 
+func (t *taker) readable() (bool, error) {
+	if t.tap != nil && t.tap.Holds() {
+		return true, nil
+	}
+	return disk.Readable(t.pipe)
+}
+
 // step takes some bytes if it can, and returns an error once there will be no more.
 func (t *taker) step(ctx context.Context) error {
-	ready, err := disk.Readable(t.pipe)
+	ready, err := t.readable()
 	if !ready {
 		return err
 	}
@@ -106,7 +113,7 @@ func (t *taker) step(ctx context.Context) error {
 // takeLast takes one more pipeful, since a writer that was stopped too has left its last bytes there.
 func (t *taker) takeLast() error {
 	for end := t.end + pageBytes; t.end < end; {
-		ready, err := disk.Readable(t.pipe)
+		ready, err := t.readable()
 		if ready {
 			err = t.take(end - t.end)
 		}

@@ -6,7 +6,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
@@ -160,9 +159,8 @@ func afterTheOthers(dir string) string {
 	if len(others) == 0 {
 		return dir
 	}
-	stamp, _, _ := strings.Cut(strings.TrimPrefix(filepath.Base(others[len(others)-1]), dirPrefix), "-")
-	latest, err := time.Parse(dirTime, stamp)
-	if err != nil || latest.Before(time.Now().UTC()) {
+	latest := Began(others[len(others)-1])
+	if latest.Before(time.Now().UTC()) {
 		return dir
 	}
 	return dirAt(filepath.Dir(dir), latest.Add(time.Microsecond))
