@@ -1,5 +1,7 @@
 # A recorder's spool
 
+This is the first design. [The second](the-spool-rebuilt.md) replaced its states, its deleting and its `splice`.
+
 A pipe was read only as fast as the cluster took it. An outage blocked the recorder, after two minutes the command quit with up to 256 MiB in memory,
 and a scan that began in an outage stored nothing.
 

@@ -524,3 +524,13 @@ A model tester read every change since 0e7cc11a to an existing test, checker or 
 A narrower allowance in `expectOnlyForgotten`, for only the files on a node that a fault had held up, failed 1 run of 300: a stall of one node's disk, and a file that was listed on others. Nine of those runs had the take-up. So the wider one stays, and the check is looser than it was.
 
 `TestWorkersJoinOnceBeforeAJobIsEnteredAndForgetOneThatIsNot` failed once in CI, and in 8 of 388 reruns. Its repeated request could reach the admitter before the news of the first job's end, and then rightly waited, with no early joins. The test now lets a virtual second pass first. Its assertions are the same. No independent tester read this change.
+
+## The rebuilt spool
+
+| Test | Change |
+|---|---|
+| `TestASpoolAfterAPowerCut` | Stricter. It asserted that damage is refused and then stored as zeros. It now asserts the gap's place and every sample beside it, with and without checksums. |
+| `TestASpoolWithoutItsMiddle`: the power cut, and the fault of format | Stricter. They asserted that no command stores the scan. They now assert what is stored, and that the rest can be. |
+| `TestAPipeThatIsRunAgain/is_stored_whole_though_killed_again` | Stricter. The shorter spool must now be gone, where it had to be named. |
+| `wantSpools`, `awaitSpooled` and `spool` | They count only `pipe-*`, since bytes that are left out now lie beside those. |
+| The tests of `intake`, and `TestASpoolIsTrimmedOnlyAsFarAsNoBatchIsMissing` | Rewritten for the new calls, with the same cases and more. An adopted spool is no longer trimmed, so the latter uses a live one. |

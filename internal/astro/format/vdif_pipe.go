@@ -146,7 +146,7 @@ func (v *vdifReader) markStrays(c *vdifChunk, found vdifFrames) {
 			}
 		}
 	}
-	borneOut := v.perSecond > 0 && v.clock() != noStamp && v.step(v.clock()) > v.perSecond
+	borneOut := v.perSecond > 0 && len(v.chunks) > 0 && v.step(v.chunks[len(v.chunks)-1].median) > v.perSecond
 	if !recurs && (borneOut || 2*len(misnumbered) <= len(found.valid)) {
 		c.misdated = append(c.misdated, misnumbered...)
 		v.tally.misdated += int64(len(misnumbered))

@@ -439,6 +439,7 @@ class Client:
         The chunks are bytes or arrays, which together are a file in one of its formats, header first. They wait in
         the command's spool while the cluster is away. With no chunks, it sends what an interrupted call has left.
         If the chunks raise an exception, those before it are stored first.
+        Arrays are as private as `ingest` would make them, and a masked one is refused.
         """
         made = pipe_to_ingest(self._cluster, name, chunks, options)
         return self[f"{made['name']}@{made['version']}"]
