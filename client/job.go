@@ -54,7 +54,7 @@ func (c *Client) Submit(ctx context.Context, r JobRequest) (Job, error) {
 		return Job{}, err
 	}
 	if r.IfStale { // which uses no key
-		return call[Job](ctx, c, brief, post("/v1/jobs", r).once())
+		return setting[Job](ctx, c, post("/v1/jobs", r).once())
 	}
 	if r.Key == "" {
 		r.Key = rand.Text()

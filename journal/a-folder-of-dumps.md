@@ -17,7 +17,8 @@ The folder lacked a join's members, kept a former owner, never noticed damage, a
 A run lists the folder before the cluster. So a dump that another run has just written, of a version that this one has not seen, is never taken for an undone one.
 A name that has been dropped whole keeps its dumps as they are, since that is what archiving does.
 
-A `.join` file has the head that a join's dump would have. Making the join again stays a step by hand: its members may need other names, if each night reused them.
+A `.join` file has the head that a join's dump would have. At first the manual said to join its `members` by hand. A tester showed that this gives another night's samples if names were reused, since a load numbers each name afresh, and that it loses a join's amendment.
+So `load` takes the file. It knows each member by the checksum and description in that member's own file, loads it under another name if need be, amends the join, and compares the outcome.
 
 ## Finding damage
 

@@ -7,7 +7,7 @@ Testers found seven results that were called current or replaced, and were not (
 
 ## The slot
 
-A result's slot is its name, its input's name, and for a cut-out its `--from` or `--band`. Only a slot's newest version counts. `api/slot.go` has that rule for the nodes and the export.
+A result's slot is its name, its input's name, and for a cut-out its `--from`, or a `--band` that is clear of the other's. Only a slot's newest version counts. `api/slot.go` has that rule for the nodes and the export.
 
 | In the slot? | Verdict |
 |---|---|

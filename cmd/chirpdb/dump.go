@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"os"
 	"slices"
 	"strings"
@@ -77,6 +78,10 @@ func (o *dumpOptions) run(ctx context.Context, c *client.Client, args []string) 
 	if len(args) == 0 {
 		return o.dumpAll(ctx, c)
 	}
+	var files []dumpFile
+	if strings.Contains(o.path, api.InputName) {
+		files = o.listFiles(true) // before the versions, as in dumpAll
+	}
 	info, err := c.InfoToRead(ctx, args[0])
 	if err != nil {
 		return err
@@ -88,10 +93,33 @@ func (o *dumpOptions) run(ctx context.Context, c *client.Client, args []string) 
 	if err == nil && !done.Current {
 		err = done.write(ctx, c, info.Ref(), info.Signal)
 	}
+	if err == nil && info.Made == nil {
+		err = o.setAsideUndoneOf(ctx, c, info.Name, files)
+	}
 	if err != nil || isStdout(done.File) {
 		return err
 	}
 	return report(done, done.describe)
+}
+
+// setAsideUndoneOf does for one recording's files what dumpAll does for all. This may be the last run to see that name.
+func (o *dumpOptions) setAsideUndoneOf(ctx context.Context, c *client.Client, name string, files []dumpFile) error {
+	files = slices.DeleteFunc(files, func(file dumpFile) bool { return file.Name != name })
+	if len(files) == 0 {
+		return nil
+	}
+	versions, err := listAll(ctx, c, client.ListRequest{Name: name, Versions: true})
+	if err != nil {
+		return err
+	}
+	f := &dumpFolder{dumpOptions: o, dumpChoice: &dumpChoice{latest: map[string]int64{}}}
+	for _, v := range versions {
+		if !v.Open {
+			f.latest[name] = v.Version
+		}
+	}
+	f.setAsideUndone(files)
+	return errors.Join(f.failures...)
 }
 
 func (o *dumpOptions) pathOf(ref client.Ref) string {
@@ -148,7 +176,8 @@ func holdsDump(path string, v *client.Signal, namedForIt bool, check dumpCheck) 
 	if same && flaw != nil {
 		fmt.Fprintf(os.Stderr, "note: %s is damaged or cut short, and is written again\n", path)
 	}
-	return same && flaw == nil && had.Owner == v.Owner && slices.EqualFunc(had.Embargoes, v.Embargoes, func(a, b api.Embargo) bool {
+	samePlace := had.Extracted == nil || v.Extracted == nil || math.Abs(had.Extracted.RecordingStart.Sub(v.Extracted.RecordingStart)) < 1e-9
+	return same && flaw == nil && samePlace && had.Owner == v.Owner && slices.EqualFunc(had.Embargoes, v.Embargoes, func(a, b api.Embargo) bool {
 		return a.Owner == b.Owner && a.Project == b.Project && a.PublicFrom.Equal(b.PublicFrom.Time)
 	}), nil
 }

@@ -52,8 +52,8 @@ func (o *dumpOptions) dumpAll(ctx context.Context, c *client.Client) error {
 	if !strings.Contains(o.path, api.InputName) {
 		return errs.Invalid.Errorf("every version would be written to %s: put %s in that to stand for NAME@VERSION", o.path, api.InputName)
 	}
-	o.path = filepath.Clean(o.path)
-	files := o.listFiles(true) // before the versions, or another run's dump of a new one would seem to have been undone
+	o.path = filepath.Clean(o.path) // as listFiles spells it
+	files := o.listFiles(true)      // before the versions, or another run's dump of a new one would seem to have been undone
 	choice, err := chooseDumps(ctx, c, o.find)
 	if err != nil {
 		return err
@@ -88,9 +88,10 @@ func (f *dumpFolder) report() error {
 
 // listFiles returns the dumps, and with joins also the descriptions of those, that the pattern gives for any version. Some may have undoneSuffix.
 func (o *dumpOptions) listFiles(joins bool) (files []dumpFile) {
-	escaped := strings.NewReplacer(`\`, `\\`, "*", `\*`, "?", `\?`, "[", `\[`, api.InputName, "*@*").Replace(o.path)
+	pattern := filepath.Clean(o.path)
+	escaped := strings.NewReplacer(`\`, `\\`, "*", `\*`, "?", `\?`, "[", `\[`, api.InputName, "*@*").Replace(pattern)
 	paths, _ := filepath.Glob(escaped + "*") // the pattern is well formed
-	literal := regexp.QuoteMeta(strings.ToValidUTF8(o.path, "\uFFFD"))
+	literal := regexp.QuoteMeta(strings.ToValidUTF8(pattern, "\uFFFD"))
 	expression := strings.ReplaceAll(literal, regexp.QuoteMeta(api.InputName), `([^/@]+@\d+)`)
 	if joins {
 		expression += "(" + regexp.QuoteMeta(joinSuffix) + ")?"

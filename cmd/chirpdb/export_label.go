@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/client"
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 )
 
 // exportLabel writes a file for each of the user's results that has a label. One that fails does not stop the others.
@@ -20,8 +21,8 @@ func (o *exportOptions) exportLabel(ctx context.Context, c *client.Client) error
 	if !strings.Contains(o.path, api.InputName) {
 		return errs.Invalid.Errorf("every result would be written to %s: put %s in that to stand for its name", o.path, api.InputName)
 	}
-	found, err := listAll(ctx, c, client.ListRequest{Versions: true, Where: client.Where{Label: o.label}})
-	found = slices.DeleteFunc(found, func(s client.Signal) bool {
+	all, err := listAll(ctx, c, labelled(o.label))
+	found := slices.DeleteFunc(slices.Clone(all), func(s client.Signal) bool {
 		user := s.LabelUser(cmp.Or(s.Maker, s.Owner))
 		if user == "" && slices.Contains([]string{s.Maker, s.Owner}, c.User()) {
 			fmt.Fprintf(os.Stderr, "note: %s is left out, since it has changed hands\n", s.Ref())
@@ -31,32 +32,81 @@ func (o *exportOptions) exportLabel(ctx context.Context, c *client.Client) error
 	if err != nil || len(found) == 0 {
 		return cmp.Or(err, errs.NotFound.Errorf("%s has no results with the label %q", c.User(), o.label))
 	}
-	found, replaced := withoutReplaced(found, sourcesBy(ctx, c))
+	sourcesOf := sourcesBy(ctx, c)
+	found, replaced := withoutReplaced(found, sourcesOf)
 	for _, r := range replaced {
 		fmt.Fprintf(os.Stderr, "note: %s is left out, since %s has replaced it\n", r.Ref, r.By)
 	}
 	var failures []error
-	all := []written{}
+	exports := []written{}
 	for i, s := range found {
-		name := s.Name
-		if i+1 < len(found) && found[i+1].Name == name {
-			name = s.Ref().String() // no signal's name has an @
+		path := strings.ReplaceAll(o.path, api.InputName, s.Name)
+		if i+1 < len(found) && found[i+1].Name == s.Name || isOfNamesake(ctx, c, path, &s, sourcesOf) {
+			path = strings.ReplaceAll(o.path, api.InputName, s.Ref().String()) // no signal's name has an @
 		}
-		made, err := o.exportOne(ctx, c, s.Ref().String(), strings.ReplaceAll(o.path, api.InputName, name))
+		made, err := o.exportOne(ctx, c, s.Ref().String(), path)
 		if ctx.Err() != nil {
 			return cmp.Or(err, ctx.Err())
 		} else if err != nil {
 			failures = append(failures, fmt.Errorf("%s was not written: %w", s.Ref(), err))
 		} else {
-			all = append(all, made)
+			exports = append(exports, made)
 		}
 	}
-	err = report(map[string]any{"exports": all, "replaced": replaced}, func(w io.Writer) {
-		for _, made := range all {
+	err = report(map[string]any{"exports": exports, "replaced": replaced}, func(w io.Writer) {
+		for _, made := range exports {
 			made.describe(w)
 		}
 	})
-	return cmp.Or(err, errors.Join(failures...))
+	return cmp.Or(err, errors.Join(append(failures, checkNoneCame(ctx, c, o.label, all))...))
+}
+
+func labelled(label string) client.ListRequest {
+	return client.ListRequest{Versions: true, Where: client.Where{Label: label}}
+}
+
+// checkNoneCame fails an export that lacks results which a drop of its label would take: those of jobs that
+// are under way, or that have ended since the listing. A job ends in the commit of its results, so the jobs are read first.
+func checkNoneCame(ctx context.Context, c *client.Client, label string, listed []client.Signal) error {
+	active, err := c.Jobs(ctx, client.JobFilter{User: c.User(), Label: label, Active: true})
+	if err != nil {
+		return err
+	} else if len(active) > 0 {
+		return errs.Conflict.Errorf("the export lacks the results of unfinished jobs, %d in all: run `chirpdb jobs --label %s --wait`, and export again", len(active), label)
+	}
+	seen := map[client.Ref]bool{}
+	for _, s := range listed {
+		seen[s.Ref()] = true
+	}
+	for s, err := range c.List(ctx, labelled(label)) {
+		if err != nil {
+			return err
+		} else if !seen[s.Ref()] && s.LabelUser(cmp.Or(s.Maker, s.Owner)) == c.User() {
+			return errs.Conflict.Errorf("the export lacks %s, which was made while it ran: export again", s.Ref())
+		}
+	}
+	return nil
+}
+
+// isOfNamesake reports whether a file that a result would replace may be the only copy of another observation's result.
+// It may if another signal had the name of the result's input before, and the file is older than that input.
+func isOfNamesake(ctx context.Context, c *client.Client, path string, result *client.Signal, sourcesOf func(client.Ref) string) bool {
+	file, err := os.Stat(path)
+	if err != nil || !file.Mode().IsRegular() || result.Version == 1 || file.ModTime().After(result.Created) {
+		return false
+	}
+	for id := range strings.FieldsSeq(sourcesOf(result.Ref())) {
+		text, _, _ := strings.Cut(id, ":")
+		first, err := signal.ParseRef(text)
+		if err != nil || first.Version == 1 {
+			continue
+		}
+		if source, err := describeKept(ctx, c, first); err != nil || source.Name == "" || file.ModTime().Before(source.Created) {
+			fmt.Fprintf(os.Stderr, "note: %s may be of an earlier signal called %s, and is kept\n", path, first.Name)
+			return true
+		}
+	}
+	return false
 }
 
 // replacedResult is one that an export leaves out.

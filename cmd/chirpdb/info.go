@@ -82,7 +82,7 @@ func describe(w io.Writer, s client.SignalInfo) {
 	if e := s.Extracted; e != nil && e.Input.Name != "" {
 		fmt.Fprintf(w, "extracted\tfrom %s\n", e.Input)
 	}
-	describeMembers(w, s)
+	describeKepts(w, s)
 	if !s.Withheld {
 		fmt.Fprintf(w, "gaps\t%s\n", gapsText(s))
 	}

@@ -35,7 +35,7 @@ func describeBriefly(w io.Writer, s client.SignalInfo) {
 	}
 }
 
-func describeMembers(w io.Writer, s client.SignalInfo) {
+func describeKepts(w io.Writer, s client.SignalInfo) {
 	if s.Unreadable != "" {
 		fmt.Fprintf(w, "unreadable\t%s\n", s.Unreadable)
 	}

@@ -22,12 +22,24 @@ func init() {
 		Long: `Store what dump wrote, under NAME or else the name that it had. - reads standard input.
 The version is as private as it was. It keeps its owner if an administrator loads it, and is otherwise yours.
 An administrator must give --owner for another cluster's private dump.
-A dump that is cut short or damaged stores nothing.`,
+A dump that is cut short or damaged stores nothing.
+
+A .join file, which dump writes beside the dumps of a join's members, makes that join again. A member that
+is not stored yet is loaded too, as NAME.vVERSION.`,
 		Args: cobra.RangeArgs(1, 2),
 		RunE: connected(func(ctx context.Context, c *client.Client, args []string) (err error) {
 			in, path := os.Stdin, args[len(args)-1]
 			if len(args) == 2 {
 				options.Name = args[0]
+			}
+			if isJoinFile(path) {
+				info, err := loadJoin(ctx, c, path, options)
+				if err != nil {
+					return err
+				}
+				return report(info, func(w io.Writer) {
+					fmt.Fprintf(w, "%s: a join of %d members, which belongs to %s and is %s\n", info.Ref(), len(info.Members), info.Owner, info.Access)
+				})
 			}
 			if path != "-" {
 				if in, err = os.Open(path); err != nil {

@@ -14,10 +14,7 @@ import (
 
 // SharesSlot reports whether two results of one name would have one slot.
 func (p *Provenance) SharesSlot(q *Provenance) bool {
-	a, b := p.Request.Selection, q.Request.Selection
-	otherStretch := a.Timed() && b.Timed() && a.From != b.From
-	otherBand := a.Band != "" && b.Band != "" && a.Band != b.Band
-	return p.Input.Name == q.Input.Name && !otherStretch && !otherBand
+	return p.Input.Name == q.Input.Name && !p.Request.IsApartFrom(q.Request.Selection)
 }
 
 // Repeats reports whether two results were made from the same versions by the same arguments.

@@ -6,3 +6,4 @@
 - **Fix.** A run renames the dump of a version that is later than its recording's latest, and renames it back after an undrop. It also dumps the latest version of each recording that it finds, whatever the conditions. See [A folder of dumps](../a-folder-of-dumps.md).
 - **Cost.** A script that names such a file finds it under `.undone`. A second listing, if the conditions are narrower than `--kind recording`.
 - **Test.** `folder.txtar`.
+- **Failed first.** Only a run with conditions set dumps aside. A tester undid an amendment, dumped that one name as the manual says, and dropped it, so no such run saw it again. The dump of one name now does the same.

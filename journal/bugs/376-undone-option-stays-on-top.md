@@ -6,3 +6,4 @@
 - **Fix.** Only the newest version in a result's slot counts. Both special cases are gone. See [What is current](../what-is-current.md).
 - **Cost.** Two lines that share a name and an input, and differ in other options than `--from` or `--band`, now replace each other's results.
 - **Test.** `TestIfStaleMakesAgainWhatAnUndoneOptionDisplaced`.
+- **Failed first.** Selections were compared as text, so `1394:1402` and `1394.0:1402.0` had a slot each. They are now compared by what they mean.

@@ -6,4 +6,4 @@
 - **Fix.** A job with `--if-stale` fails at its commit if a later such job has put another result in its slot. A request makes its own job while an earlier one would displace what is stored. The export compares versions and submissions.
 - **Cost.** The overtaken job's work is wasted, and it counts as failed.
 - **Test.** `TestAnEarlierJobThatEndsLastTakesNoCurrentResultsPlace`.
-- **Also weighed.** Cancelling the old job at the new one's submission loses both if the new one fails, and two lines could cancel each other for ever. Waiting for the old job holds nodes that it may need. The first try refused the fold of a purged scan whose name another night's had taken, which would have been a loss. A job whose input has gone is never refused.
+- **Also weighed.** Cancelling the old job at the new one's submission loses both if the new one fails, and two lines could cancel each other for ever. Waiting for the old job holds nodes that it may need. The first try refused the fold of a purged scan whose name another night's had taken, which would have been a loss. The second let such a job land on top, which a tester found. It now stores its result with its own ID after the name.

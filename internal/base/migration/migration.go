@@ -39,6 +39,7 @@ var Known = []string{
 	"hidden-responses",
 	"last-uses",
 	"given-expiries",
+	"amended-extracts",
 	"pages",
 }
 

@@ -35,6 +35,12 @@ func (d *driver) commit(ctx context.Context, gather gatherer) error {
 		return err
 	}
 
+	if r.Request.IfStale {
+		if err := d.giveWay(ctx, r, results); err != nil {
+			return err
+		}
+	}
+
 	job := d.tracker.status()
 	job.State, job.Error, job.Results = api.Done, nil, slices.Clone(job.Results)
 	job.LeftOut, job.Unlisted = results[0].Made.LeftOut, results[0].Made.Unlisted
@@ -52,15 +58,12 @@ func (d *driver) commit(ctx context.Context, gather gatherer) error {
 	ids := make([]string, len(results))
 	for i := range results {
 		results[i].ID = &ids[i]
-		if r.Request.IfStale {
-			name, made := results[i].Name, results[i].Made
-			results[i].CheckName = func(ctx context.Context) error { return d.checkNotOvertaken(ctx, r, name, &made) }
-		}
 	}
 	//guard:job-commit-record r.unchanged()
 	_, err := d.Store.Publish(ctx, r.writer(), results, []catalog.Cond{r.unchanged()}, func(versions []int64) []catalog.Op {
 		job.Signals = slices.Clip(r.Signals)
 		for listed, i := range order {
+			job.Results[listed].Signal = results[i].Name
 			if job.Results[listed].Version = versions[i]; len(r.Signals) > 0 { // or else its inputs' are unknown, and the list must say so
 				job.Signals = append(job.Signals, ids[i])
 			}

@@ -14,6 +14,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/polyco"
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/read"
@@ -24,6 +25,7 @@ import (
 // to be there, and no longer once it has gone. The reads are in this order:
 //
 //  1. The key that every such submission for that input and result's name rewrites. The job is committed only if it is unchanged.
+//     A request that would replace a result is refused if that key is later than its client's revision, since it may have come late.
 //  2. The jobs under way.
 //  3. The stored results. A job ends in the commit that publishes them, so one that step 2 missed has left them here.
 //
@@ -73,13 +75,21 @@ func (s *Service) findCurrent(ctx context.Context, d *draft, problem *worker.Pro
 		return err
 	}
 	var displaced bool
-	if d.standIn, displaced, err = s.underWay(ctx, w); d.standIn != nil || displaced || err != nil {
-		return err
+	if d.standIn, displaced, err = s.underWay(ctx, w); d.standIn == nil && !displaced && err == nil {
+		err = version.UntilSettled(ctx, func() (err error) {
+			d.standIn, err = s.stored(ctx, w)
+			return err
+		})
 	}
-	return version.UntilSettled(ctx, func() (err error) {
-		d.standIn, err = s.stored(ctx, w)
-		return err
-	})
+	switch seen := catalog.Seen(ctx); {
+	case err != nil:
+	case d.standIn != nil: // so that an earlier request which comes late finds that there has been this one
+		_, err = s.Catalog.Commit(ctx, nil, catalog.Put(d.turn.Key, nil))
+	//guard:if-stale-not-late turn.Rev > seen
+	case seen != 0 && turn.Rev > seen && (displaced || w.hasOccupant):
+		err = catalog.ErrOvertaken
+	}
+	return err
 }
 
 // wanted is the results that a request asks for.
@@ -91,6 +101,8 @@ type wanted struct {
 	byDefinition map[int][]version.Result
 	// earlier has those of its inputs that are not their names' latest versions.
 	earlier []signal.Ref
+	// hasOccupant is set once some result's slot has been seen to have a version.
+	hasOccupant bool
 }
 
 func (s *Service) newWanted(ctx context.Context, r *record, problem *worker.Problem) (*wanted, error) {
@@ -200,7 +212,7 @@ func (s *Service) currentVersion(ctx context.Context, w *wanted, i int) (newest 
 		if err != nil {
 			return nil, err
 		} else if w.sharesSlot(i, v.Made) {
-			newest = &v
+			newest, w.hasOccupant = &v, true
 		}
 	}
 	if newest == nil {

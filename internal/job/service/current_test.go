@@ -386,10 +386,12 @@ func TestAnEarlierJobThatEndsLastTakesNoCurrentResultsPlace(t *testing.T) {
 				test.between(c, &request)
 				c.expectStale(request, "out@2")
 				release()
-				err := c.wait(0, slow.ID).Err()
-				if test.stored {
+				slow = c.wait(0, slow.ID)
+				if err := slow.Err(); test.stored {
 					c.must(err)
-					return
+					if kept := c.describe(slow.Signal); kept.Made.Job != slow.ID || kept.Name == "out" {
+						t.Errorf("the slow job made %s", kept.Ref())
+					}
 				} else if !errors.Is(err, errs.Exists) {
 					t.Errorf("the slow job gave %v", err)
 				}
@@ -410,6 +412,23 @@ func TestAResultOfRulesThatNoDefinitionHasIsNeitherCurrentNorRemade(t *testing.T
 			refusal := c.nodes[0].checkRulesKept(t.Context(), &api.Signal{Name: "old", Version: 1, Made: made})
 			if isOutdated(made.Request, made, input) != differs || errors.Is(refusal, errs.Conflict) != differs {
 				t.Errorf("a result of %s is refused with %v", release, refusal)
+			}
+		}
+	})
+}
+
+//proves:if-stale-not-late
+func TestALateRequestIfStaleReplacesNoLaterOnesResult(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		c := newCluster(t, 2, 1<<30)
+		right, slip := c.ifStale(), c.ifStale()
+		slip.DMs = []float64{11}
+		for _, later := range []func(api.JobRequest, string){c.expectStale, c.expectCurrent} {
+			page, err := c.nodes[0].Store.List(t.Context(), api.ListRequest{})
+			c.must(err)
+			later(right, "out@1")
+			if job, err := c.nodes[1].Submit(catalog.AsOf(t.Context(), page.Revision), alice, slip); !errors.Is(err, catalog.ErrOvertaken) {
+				t.Fatalf("the late request gave job %q: %v", job.ID, err)
 			}
 		}
 	})

@@ -3,15 +3,20 @@ package service
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
 // Jobs end in any order. Of two with IfStale whose results have one slot, the one that was submitted later must end up on top.
-// So the earlier fails if it ends second, and a request makes its own job while an earlier one would displace what is stored.
+// So the earlier fails if it ends second. If it could not be run again, it takes a name of its own instead.
+// A request makes its own job while an earlier one would displace what is stored.
 
 // underWay returns the user's unfinished job that will make the wanted results, if there is one and no later job will displace them.
 // displaced says that some job will take the place of a stored one.
@@ -112,20 +117,42 @@ func (s *Service) laterResult(ctx context.Context, r *record, name string, made 
 	return later, nil
 }
 
-// errOvertaken is in the chain of the error of a job whose result is no longer wanted.
+// errOvertaken is in the chain of the error of a job whose result is no longer wanted under its name.
 var errOvertaken = errors.New("its result is out of date, and is not stored")
 
 // checkNotOvertaken refuses a job's result if a later request with IfStale has put another in its slot.
-// It refuses none whose input has been dropped, since that could not be made again.
 func (s *Service) checkNotOvertaken(ctx context.Context, r *record, name string, made *api.Provenance) error {
 	later, err := s.laterResult(ctx, r, name, made)
 	if err != nil || later == nil || later.Made.Repeats(made) {
 		return err
 	}
-	input, err := s.Store.Head(ctx, made.Input.Name)
-	if err != nil || input.Latest == 0 || !slices.Contains(r.Signals, input.ID) {
-		return err
-	}
-	return errs.Exists.Errorf("job %s was overtaken by the later job %s, which made %s from another version of the input or by other options, so %w",
+	return errs.Conflict.Errorf("job %s was overtaken by the later job %s, which made %s from another version of the input or by other options, so %w",
 		r.ID, later.Made.Job, later.Ref(), errOvertaken)
+}
+
+// giveWay keeps the results of a job with IfStale from displacing later ones. It fails the job if it has been overtaken, unless its input
+// has been dropped since, as when each night's scan has one name. Such a result can't be made again, and gets the job's ID after its name.
+// A job that is overtaken during the commit meets a conflict, and comes here again.
+func (s *Service) giveWay(ctx context.Context, r *record, results []version.Result) error {
+	for i := range results {
+		result, made := &results[i], results[i].Made
+		overtaken := s.checkNotOvertaken(ctx, r, result.Name, &made)
+		if overtaken == nil {
+			name := result.Name
+			result.CheckName = func(ctx context.Context) error { return s.checkNotOvertaken(ctx, r, name, &made) }
+			continue
+		} else if !errors.Is(overtaken, errOvertaken) {
+			return overtaken
+		}
+		input, err := s.Store.Head(ctx, made.Input.Name)
+		if err != nil {
+			return err
+		} else if input.Latest != 0 && slices.Contains(r.Signals, input.ID) {
+			return errs.Exists.Errorf("%w", overtaken)
+		}
+		suffix := fmt.Sprintf(".%s_%d", r.ID, i)
+		result.Name = strings.ToValidUTF8(result.Name[:min(len(result.Name), signal.MaxName-len(suffix))], "") + suffix
+		result.Made.Request.Into = result.Name
+	}
+	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/server/sql/pg"
 	"github.com/kestrel-ridge/chirpdb/internal/server/sql/query"
 )
@@ -161,7 +162,16 @@ func replace(field any, text string) {
 // runJobs is runJob for many.
 func (s *Session) runJobs(ctx context.Context, requests []api.JobRequest, detach bool) ([]api.Job, error) {
 	told := -1
-	jobs, refused, err := api.Queue{Submit: s.submit, Get: s.Jobs.Get, Cancel: s.cancelJob, Waiting: func(submitted int) {
+	begun := false
+	submit := func(ctx context.Context, request api.JobRequest) (api.Job, error) {
+		if begun { // the statement was not late, and its own jobs must not seem to have overtaken it
+			ctx = catalog.AsOf(ctx, 0)
+		}
+		job, err := s.submit(ctx, request)
+		begun = begun || err == nil
+		return job, err
+	}
+	jobs, refused, err := api.Queue{Submit: submit, Get: s.Jobs.Get, Cancel: s.cancelJob, Waiting: func(submitted int) {
 		if submitted != told {
 			s.client.Notify(pg.Success, fmt.Sprintf("%d of %d jobs submitted: waiting for room in the queue", submitted, len(requests)))
 		}

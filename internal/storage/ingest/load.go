@@ -46,7 +46,7 @@ func CheckHead(h dump.Head, name string) error {
 		return dump.Damaged("the name of its signal or cluster is too long")
 	}
 	if sig.IsJoin() { // it would read its members, with none of their terms
-		return errs.Invalid.Errorf("this describes a join, and has no rows: load the dumps of its members, such as %.220s, and join those", sig.Members[0].Ref)
+		return errs.Invalid.Errorf("this describes a join, and has no rows: give its .join file to `chirpdb load` by name, beside the dumps of its members")
 	}
 	within := func(n int64) bool { return n >= 0 && n <= sig.Samples }
 	if sig.Samples < 1 || sig.Bins < 0 || h.Pieces < 1 || h.Pieces > maxSamples || (h.Recording == nil) == (sig.Made == nil) || sig.Made != nil && sig.Extracted != nil ||

@@ -1,7 +1,9 @@
 package store
 
 import (
+	"context"
 	"errors"
+	"iter"
 	"testing"
 	"time"
 
@@ -62,5 +64,40 @@ func TestAnExtractThatWillExpireOrHasLostRowsIsNoRepeat(t *testing.T) {
 		}
 		c.must(second(c.stores[0].AcceptLoss(c.ctx, ann, "burst")))
 		c.refused(errs.Exists, extract(c.ctx))
+	})
+}
+
+func TestAnUpgradeKeepsAResultThatARemakeGaveAnExpiry(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3).withProjects().withBands()
+		c.derive("remade", "a")
+		c.must(c.keep(ann, "remade", moment))
+		job := api.Job{ID: c.record("remade").Made.Job, JobResult: api.JobResult{Signal: "remade", Version: 2}}
+		job.Request.Input, job.Request.Into, job.Request.Keep, job.Request.Definition = "a@1", "remade", 1, 5
+		c.stores[0].upgrader.Jobs = func(context.Context) iter.Seq2[api.Job, error] {
+			return func(yield func(api.Job, error) bool) { yield(job, nil) }
+		}
+		c.migrateAgain("given-expiries")
+		c.outlast()
+		c.expectLive("a@1", "b@1", "remade@1")
+	})
+}
+
+func TestAnUpgradePlacesAnAmendedExtractInItsRecording(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3).withProjects().withBands()
+		c.must(c.extracting(ann, "a", "burst", 8, 16)(c.ctx))
+		c.must(second(c.stores[0].Amend(c.ctx, ann, api.AmendRequest{Signal: "burst", Start: "2030-01-01T00:00:00Z"})))
+		right, old := c.record("burst"), c.record("burst")
+		old.Extracted, old.PrivateStart = c.record("burst@1").Extracted, false
+		c.commit(old.Put())
+		for _, got := range []func() api.Signal{
+			func() api.Signal { return c.peek("burst").Signal },
+			func() api.Signal { c.migrateAgain("amended-extracts"); return c.record("burst").Signal },
+		} {
+			if s := got(); *s.Extracted != *right.Extracted || !s.PrivateStart || *s.Extracted == *old.Extracted {
+				t.Errorf("the amendment's recording starts at %s, and should at %s", s.Extracted.RecordingStart, right.Extracted.RecordingStart)
+			}
+		}
 	})
 }

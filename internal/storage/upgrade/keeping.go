@@ -3,8 +3,11 @@ package upgrade
 import (
 	"context"
 	"encoding/json"
+	"errors"
+	"strings"
 	"time"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/shelf"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
@@ -26,16 +29,59 @@ func (u *Upgrader) countUpgradeAsUse(ctx context.Context) error {
 	})
 }
 
-// clearGivenExpiries keeps each result that has changed hands. Earlier releases left it the expiry that its maker had asked for,
-// and nothing shows whether its new owner has set one since. Its timer ends by itself.
-func (u *Upgrader) clearGivenExpiries(ctx context.Context) error {
+// clearUnaskedExpiries keeps each result that has changed hands, or that a remake may have made. Earlier releases gave those the expiry of
+// their maker or their old version, and nothing shows whether their owner has set one since. Their timers end by themselves.
+func (u *Upgrader) clearUnaskedExpiries(ctx context.Context) error {
+	var remakes lazy[shelf.Map[bool]]
 	return u.rewrite(ctx, version.RecordPrefix, func(e catalog.Entry) ([]catalog.Op, error) {
 		var r version.Record
-		if err := e.Decode(&r); err != nil || r.Made == nil || r.Dropped || r.Expires.IsZero() || r.Maker == "" || r.Maker == r.Owner {
+		if err := e.Decode(&r); err != nil || r.Made == nil || r.Dropped || r.Expires.IsZero() {
 			return nil, err
 		}
-		detail := "kept until it is dropped, since it has changed hands; was to expire at " + r.Expires.UTC().Format(time.RFC3339)
+		why := "it has changed hands"
+		if r.Maker == "" || r.Maker == r.Owner {
+			jobs, err := remakes.get(func(jobs *shelf.Map[bool]) error { return u.readRemakes(ctx, jobs) })
+			if err != nil || !jobs.Get(r.Made.Job) {
+				return nil, err
+			}
+			why = "a remake may have given it its expiry"
+		}
+		detail := "kept until it is dropped, since " + why + "; was to expire at " + r.Expires.UTC().Format(time.RFC3339)
 		r.Expires = time.Time{}
 		return []catalog.Op{r.Put(), event.OfSignal(ctx, "set", r.Ref(), detail)}, nil
+	})
+}
+
+// readRemakes notes the IDs of the jobs on record that gave a lifetime and may have been remakes. Those named their definition, as few others do.
+func (u *Upgrader) readRemakes(ctx context.Context, ids *shelf.Map[bool]) error {
+	if *ids = shelf.NewMap[bool](u.shelf); u.Jobs == nil {
+		return nil
+	}
+	for job, err := range u.Jobs(ctx) {
+		if err != nil {
+			return err
+		}
+		if r := job.Request; r.Keep != 0 && r.Definition != 0 && r.Into == job.Signal && strings.Contains(r.Input, "@") && job.Version > 1 {
+			ids.Set(job.ID, true)
+		}
+	}
+	return nil
+}
+
+// placeAmendedExtracts moves the recording's start in each amendment of an extract's, as an amendment now does.
+func (u *Upgrader) placeAmendedExtracts(ctx context.Context) error {
+	return u.rewrite(ctx, version.RecordPrefix, func(e catalog.Entry) ([]catalog.Op, error) {
+		var r version.Record
+		if err := e.Decode(&r); err != nil || r.Extracted == nil || !r.IsAmendment() {
+			return nil, err
+		}
+		extract, err := u.versions.LoadRecord(ctx, r.Members[0].Ref)
+		if errors.Is(err, errs.NotFound) {
+			return nil, nil
+		} else if err != nil {
+			return nil, err
+		}
+		r.Amends(&extract.Signal)
+		return []catalog.Op{r.Put()}, nil
 	})
 }

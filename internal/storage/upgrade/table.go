@@ -58,7 +58,8 @@ var table = []Migration{
 	// An earlier build would also show everyone a private start, and would drop a result with the first of its labels.
 	{Name: "hidden-responses", Catalog: (*Upgrader).withholdHiddenResponses},
 	{Name: "last-uses", Catalog: (*Upgrader).countUpgradeAsUse},
-	{Name: "given-expiries", Catalog: (*Upgrader).clearGivenExpiries},
+	{Name: "given-expiries", Catalog: (*Upgrader).clearUnaskedExpiries},
+	{Name: "amended-extracts", Catalog: (*Upgrader).placeAmendedExtracts},
 	// This stays last. Its top pages repeat the records, which must be in today's form by then.
 	{Name: "pages", Catalog: (*Upgrader).convertWithinReach},
 }

@@ -525,8 +525,9 @@ class Client:
     def _submit(self, request: dict[str, Any]) -> Job:
         request["key"] = request.get("key") or _request_id()  # so that no retry or later call makes two jobs
         request = with_predictor(self._cluster, request)
-        once = _request_id() if request.get("if_stale") else None  # such a request uses no key
-        return Job(self._cluster, self._cluster.call("POST", "/v1/jobs", request, request=once))
+        if request.get("if_stale"):  # which uses no key, and may replace a result
+            return Job(self._cluster, self._setting("POST", "/v1/jobs", request, request=_request_id()))
+        return Job(self._cluster, self._cluster.call("POST", "/v1/jobs", request))
 
     def explain(
         self,
