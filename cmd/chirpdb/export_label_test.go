@@ -1,11 +1,14 @@
 package main
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
+	"github.com/kestrel-ridge/chirpdb/bench"
 	"github.com/kestrel-ridge/chirpdb/client"
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/server/clustertest"
 )
 
 func TestALabelsExportLeavesOutOnlyWhatWasReplacedAsStale(t *testing.T) {
@@ -47,4 +50,29 @@ func TestALabelsExportLeavesOutOnlyWhatWasReplacedAsStale(t *testing.T) {
 			}
 		}
 	}
+}
+
+// The job may be under way or have ended, and the export fails in either case.
+func TestAnExportFailsForAResultThatItDidNotList(t *testing.T) {
+	c, ctx := clustertest.Start(t, 3, 1).Client(), t.Context()
+	must := func(_ any, err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	must(bench.Observation{Name: "scan", Samples: 1 << 17, DM: 0.01}.Ingest(ctx, c, nil))
+	request := client.JobRequest{Input: "scan", Label: "hourly"}
+	request.Op = client.FFT
+	job, err := c.Submit(ctx, request)
+	must(job, err)
+	for range 2 {
+		if err := checkNoneCame(ctx, c, "hourly", nil); !errors.Is(err, client.ErrConflict) {
+			t.Errorf("an export that listed nothing gives %v", err)
+		}
+		must(c.Wait(ctx, job.ID, nil))
+	}
+	listed, err := listAll(ctx, c, labelled("hourly"))
+	must(listed, err)
+	must(nil, checkNoneCame(ctx, c, "hourly", listed))
 }

@@ -5,4 +5,4 @@
 - **Cause.** The export listed results once, and never looked at jobs.
 - **Fix.** It writes what there is, and then fails if a job of the label is unfinished, or if a result has come since its listing.
 - **Cost.** Two more listings. An export of a set that is still running now exits with 1. A job that is submitted and ends between the export and the drop is still not seen.
-- **Test.** `test_an_export_fails_for_a_result_that_comes_while_it_runs`.
+- **Test.** `TestAnExportFailsForAResultThatItDidNotList`.

@@ -147,16 +147,3 @@ def test_taps_that_are_withdrawn_leave_their_results_stale(db, name, scan):
     assert db.filter(recording, taps=taps, if_stale=True).current
     db.drop(newer)
     assert (filtered(), filtered()) == ((3, False), (3, True))
-
-
-def test_an_export_fails_for_a_result_that_comes_while_it_runs(cluster, db, name, scan, tmp_path):
-    recording = scan("a", A)
-    db.fft(recording, into=f"{name}.first", label=name)
-    os.mkfifo(pipe := tmp_path / f"{name}.first.npy")
-    command = [BINARY, "export", "--cluster", cluster.directory, "--label", name, "-o", tmp_path / "{}.npy"]
-    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as export:
-        with pipe.open("rb") as written:  # which waits until the export has listed the results
-            db.fft(recording, into=f"{name}.second", label=name)
-            written.read()
-        assert f"lacks {name}.second@1" in export.communicate()[1]
-    assert export.returncode == 1
