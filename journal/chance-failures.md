@@ -21,3 +21,14 @@ A test that fails once in fifty needs more passes than that.
 Seeding the nodes' draws would narrow that, but not end it, and was not tried.
 
 `make test` passed on two cores from a lone clone of 72c7609e, in 46 minutes and without Python.
+
+## After 0.5.0
+
+| Seen in | What failed | Cause | Done |
+|---|---|---|---|
+| Two runs of three of 14654981, in the race build | `TestChurnOfAChainOfVersions` | The product: [two moves spoiled each other](bugs/moves-spoiled-each-other.md) | Fixed. |
+| One of those, under a load of 300 on 32 cores | `TestPagesShowOneRevision`, in the race build | Starvation. Its commit of 8,192 keys must end within the product's 8 s, and the test takes 1.4 s of a core. Sixteen copies on one core fail the same way. | Nothing: the queue reserves four cores for it. |
+
+**`make repeat`** runs each test that is new or changed since a commit. Half its runs have CI's seed, since that is the one which must pass, and half have drawn ones. A test counts as changed if it uses a changed declaration of its own file. Following helpers across files would repeat nearly every test of the store.
+
+**The real machine no longer reaches virtual time.** A task's processor time is at most the time that it held its core, which on that clock is nothing. A real disk's room is boundless there.
