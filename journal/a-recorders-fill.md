@@ -22,11 +22,23 @@ The watch is in the worker, and not in an `Env` round the program, because any s
 - **Lengths.** Noise gives 64 equal 2-bit values once in 10^30, and even a saturated sampler once in 10^19. Wider samples need 128, so that a weak channel's zeros seldom count, and so that the watch touches half of the cache lines.
 - **Values.** Only the lowest and zero count above 2 bits, since tests and calibrations use constants.
 - **Floats' zeros** are mostly users' own: impulses and padding. They count only with `--sk`, which never tested them.
-- **A dead polarisation** would have blanked its partner, since a gap in one takes both. One that is off at the start is zeroed, and is no gap. One that dies later does take the other.
+- **A dead polarisation** would have blanked its partner, since a gap in one takes both. One with under a sixteenth of its partner's data is zeroed, and is no gap.
 - **Joins** conjugate a member of the other sideband, or negate its odd samples. The first rule missed that, so a run may alternate in sign.
+
+## The first rule was too eager, and too local
+
+A second model tester attacked it within the hour.
+
+| Found | Now |
+|---|---|
+| "Off" went by the first 131,072 samples. A late start beside a dead polarisation blanked the whole fold, and a late link's fill stayed for the whole scan. | A second stage adds up a census of each stream over all its time, and judges by that. |
+| A channel with a deviation of 0.2 steps has runs of 128 zeros. Dropping them raised its level 14 times. | Zeros count only if under four fifths of the values between the runs are zero. |
+| A slow tone in 1 or 2 bits holds a level. | Levels count only if the runs don't come in opposite signs. |
+| Floats of 128 transformed to zeros. The rule was meant for joins, which in fact read as 16 bits, so their fill stayed. | Another coding's lowest value counts in floats and in 16 bits, but only among noise. That also serves 32-bit VDIF, and copies that were stored as floats. |
 
 ## Left
 
 - A packet that is spread over so many channels that each has under 64 values of it is not found. In 2 bits it raises those few samples about fourfold, and not 155,000-fold.
-- Zeros in a join that reads 8 bits as floats still dim a fold.
+- Zeros in floats still dim a fold, as in a copy of an 8-bit recording that was stored as floats. `TestZerosAmongFloatsDoNotDimAFold` is expected to fail. Counting them would change users' padded arrays, and refuse their complex responses.
+- A noiseless signal that is switched to exact zeros can't be told from fill.
 - Plots and SQL weigh fill by the zeros that they have read, so a plot of a part of a channel is dimmed there.

@@ -22,12 +22,19 @@ const (
 	runsBytes = 256 << 10
 	// secondsPerValue is the time to look at the samples once they are read.
 	secondsPerValue = 0.1e-9
-	// countBytes is the size of such a task's proof, which counts the samples of its fill.
+	// countBytes is the size of the proof of a task of the second stage, which counts the samples of its fill.
 	countBytes = 8
 )
 
-// program is a stage that finds the fill, and then the stages of the inner program.
-// Each task of the first takes some time of some streams, and those of one time are neighbours.
+// The stages that come before the inner program's.
+const (
+	findStage = iota
+	judgeStage
+	ownStages
+)
+
+// program is a stage that finds the runs, one that judges them, and then the stages of the inner program. Each task of the
+// first takes some time of a group of streams, and those of one time are neighbours. Each of the second takes a group.
 type program struct {
 	inner  flow.Program
 	recipe *recipe.Recipe
@@ -65,10 +72,15 @@ func Program(r *recipe.Recipe, shape flow.Shape, build func(flow.Shape) (flow.Pr
 		ReadBytes: p.stored.Coding.BoxBytes(p.bounds), Memory: p.roomBytes() + runsBytes,
 		Seconds: secondsPerValue * float64(p.bounds.Len()*coding.Values()) * float64(p.bounds.Streams),
 	}
-	first.KeepBytes = int64(first.Tasks) * (proof.SealBytes + runBytes)
-	p.stages = append([]flow.Stage{first}, inner.Stages()...)
-	for i := range p.stages[1:] {
-		p.stages[1+i].Memory += runsBytes
+	tallies := proof.SealBytes + int64(p.streams*tallyBytes)
+	first.KeepBytes = int64(first.Tasks) * (proof.SealBytes + tallies)
+	second := flow.Stage{
+		Name: "judge", Tasks: p.groups, Broadcast: true, Memory: talliesAtOnce*tallies + runsBytes,
+		FetchBytes: int64(first.Tasks) * tallies, KeepBytes: int64(p.groups) * tallies, Seconds: 1e-6 * float64(first.Tasks),
+	}
+	p.stages = append([]flow.Stage{first, second}, inner.Stages()...)
+	for i := ownStages; i < len(p.stages); i++ {
+		p.stages[i].Memory += runsBytes
 	}
 	return p, nil
 }
@@ -88,79 +100,53 @@ func (p *program) share(task int) signal.Box {
 	}
 }
 
-func innerTask(t flow.Task) flow.Task { return flow.Task{Stage: t.Stage - 1, Index: t.Index} }
+func innerTask(t flow.Task) flow.Task { return flow.Task{Stage: t.Stage - ownStages, Index: t.Index} }
 
-// Needs has every later task wait for the whole first stage, since only the method knows which times lie behind its weights.
+// Needs has every later task wait for the whole of the first two stages, since only the method knows which times lie behind its weights.
 func (p *program) Needs(t flow.Task) []flow.Need {
-	if t.Stage == 0 {
-		return nil
+	var needs []flow.Need
+	for stage := range min(t.Stage, ownStages) {
+		needs = append(needs, flow.Need{Stage: stage, To: p.stages[stage].Tasks})
 	}
-	needs := []flow.Need{{To: p.stages[0].Tasks}}
+	if t.Stage < ownStages {
+		return needs
+	}
 	for _, need := range p.inner.Needs(innerTask(t)) {
-		need.Stage++
+		need.Stage += ownStages
 		needs = append(needs, need)
 	}
 	return needs
 }
 
 func (p *program) Reads(t flow.Task) []flow.Read {
-	if t.Stage == 0 {
+	switch t.Stage {
+	case findStage:
 		return []flow.Read{{Box: widened(p.share(t.Index), p.rule, p.bounds)}}
+	case judgeStage:
+		return nil
 	}
 	return p.inner.Reads(innerTask(t))
 }
 
 func (p *program) Run(ctx context.Context, t flow.Task, outer flow.Env) (flow.Proof, error) {
-	if t.Stage == 0 {
-		return p.survey(ctx, t.Index, outer)
+	switch t.Stage {
+	case findStage:
+		return nil, p.survey(ctx, t, outer)
+	case judgeStage:
+		return p.judge(ctx, t, outer)
 	}
-	e := &env{Env: outer, program: p, tiles: map[int][]signal.Gap{}}
+	e := &env{Env: outer, program: p, found: map[int][]run{}, tallies: map[int][]tally{}}
 	return p.inner.Run(recipe.WithFill(ctx, e.gaps), innerTask(t), e)
 }
 
 func (p *program) Check(proofs [][]flow.Proof) error {
-	if slices.ContainsFunc(proofs[0], func(one flow.Proof) bool { return len(one) != countBytes }) {
+	if slices.ContainsFunc(proofs[judgeStage], func(one flow.Proof) bool { return len(one) != countBytes }) {
 		return proof.Failed("a task's proof is cut short")
 	}
-	return p.inner.Check(proofs[1:])
+	return p.inner.Check(proofs[ownStages:])
 }
 
-// runBytes is the size of a run in a tile: its stream, its first sample and its end.
-const runBytes = 3 * 8
-
-// labels returns those of a task's seal. No other stage has the number -2.
-func (p *program) labels(task int) []int { return []int{int(p.seed), -2, task} }
-
-// survey keeps the fill of one share as a tile.
-func (p *program) survey(ctx context.Context, task int, env flow.Env) (flow.Proof, error) {
-	share, coding, room := p.share(task), p.stored.Coding.Plain(), env.Scratch(int(p.roomBytes()))
-	known, err := p.recipe.StoredGaps(ctx, widened(share, p.rule, p.bounds))
-	if err != nil {
-		return nil, err
-	}
-	var found []signal.Gap
-	for from := share.From; from < share.To; from += p.row {
-		own := share.Clip(from, from+p.row)
-		wide := widened(own, p.rule, p.bounds)
-		samples := room[:coding.BoxBytes(wide)]
-		if err := env.Read(ctx, flow.Read{Box: wide}, samples); err != nil {
-			return nil, err
-		}
-		runs := outside(find(samples, wide, coding, p.rule, p.rule.Least), known, int64(p.rule.Least)/coding.Values())
-		found = signal.ClipGaps(found, runs, own)
-	}
-	var numbers []int64
-	var count int64
-	for _, run := range signal.JoinInTime(found) {
-		numbers, count = append(numbers, int64(run.Stream), run.From, run.To), count+run.To-run.From
-	}
-	tile := env.Keep([]int{proof.SealBytes + 8*len(numbers)})[0]
-	copy(tile[proof.SealBytes:], signal.As[byte](numbers))
-	proof.Seal(tile, p.labels(task)...)
-	return binary.LittleEndian.AppendUint64(nil, uint64(count)), nil
-}
-
-// Share returns that of a job's input which is fill, and the proofs of the stages after the one that sought it. They must have passed their Check.
+// Share returns that of a job's input which is fill, and the proofs of the stages after those that sought it. They must have passed their Check.
 func Share(r *recipe.Recipe, proofs [][]flow.Proof) (share float64, later [][]flow.Proof) {
 	if !r.FindsFill() {
 		return 0, proofs
@@ -169,10 +155,10 @@ func Share(r *recipe.Recipe, proofs [][]flow.Proof) (share float64, later [][]fl
 		r = r.Search.Filterbank
 	}
 	all := r.Reads()
-	for _, one := range proofs[0] {
+	for _, one := range proofs[judgeStage] {
 		share += float64(binary.LittleEndian.Uint64(one)) / float64(all.Len()) / float64(all.Streams)
 	}
-	return share, proofs[1:]
+	return share, proofs[ownStages:]
 }
 
 // Warning tells a user of such a share.

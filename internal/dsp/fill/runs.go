@@ -8,33 +8,49 @@ package fill
 
 import (
 	"context"
+	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/fft"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 )
 
 // span is the samples [From, To).
 type span = recipe.Range[int64]
 
-// runsIn returns the runs of fill in one stream's samples, which are in a plain coding, counting from the first.
-// One that touches an end needs only so many values.
-func runsIn(row []byte, coding signal.Coding, rule recipe.FillRule, atEnd int) []span {
-	if coding.Bits == 8 {
-		return runsOf(signal.As[int8](row), int(coding.Values()), rule, atEnd)
-	}
-	return runsOf(signal.As[float32](row), int(coding.Values()), rule, atEnd)
+// run is some samples of one stream that may be fill.
+type run struct {
+	stream, from, to int64
+	kind             recipe.FillKind
+	signs            int64 // its index in a census
 }
 
-func runsOf[T int8 | float32](values []T, each int, rule recipe.FillRule, atEnd int) (runs []span) {
+func (r run) gap() signal.Gap {
+	return signal.Gap{Stream: int(r.stream), Streams: 1, From: r.from, To: r.to}
+}
+
+// find returns the runs in a box that has no stride, in order of stream and time. They include any zeros of stored gaps.
+// One that touches an end of the box needs only so many values.
+func find(samples []byte, box signal.Box, coding signal.Coding, rule recipe.FillRule, atEnd int) (runs []run) {
+	size := coding.Bytes(box.Len())
+	for i := range int64(box.Streams) {
+		row, start := samples[i*size:][:size], run{stream: int64(box.Stream) + i, from: box.From}
+		if coding.Bits == 8 {
+			runs = appendRuns(runs, start, signal.As[int8](row), int(coding.Values()), rule, atEnd)
+		} else {
+			runs = appendRuns(runs, start, signal.As[float32](row), int(coding.Values()), rule, atEnd)
+		}
+	}
+	return runs
+}
+
+// appendRuns adds those among one stream's values, of which a sample has so many. start has the stream and the first sample.
+func appendRuns[T int8 | float32](runs []run, start run, values []T, each int, rule recipe.FillRule, atEnd int) []run {
 	// No run that is long enough lies between two of the values that are tried.
 	for at, n := 0, len(values); at < n; {
-		next := max(at+1, min(at+rule.Least, n-1))
-		if !rule.Has(float32(values[at])) {
-			at = next
-			continue
-		}
-		for _, sign := range [...]float32{1, -1} {
+		next, kind := max(at+1, min(at+rule.Least, n-1)), rule.KindOf(float32(values[at]))
+		for sign := float32(1); kind != recipe.NoFill && sign >= -1; sign -= 2 {
 			from, to := at, at+1
 			for from > 0 && float32(values[from-1]) == sign*float32(values[from]) {
 				from--
@@ -43,44 +59,87 @@ func runsOf[T int8 | float32](values []T, each int, rule recipe.FillRule, atEnd 
 				to++
 			}
 			first, end := (from+each-1)/each, to/each
-			if length := (end - first) * each; length >= rule.Least || length >= atEnd && (from == 0 || to == n) {
-				runs, next = append(runs, span{From: int64(first), To: int64(end)}), to
-				break
+			if length := (end - first) * each; length < rule.Least && (length < atEnd || from > 0 && to < n) {
+				continue
 			}
+			found := run{stream: start.stream, from: start.from + int64(first), to: start.from + int64(end), kind: kind}
+			for i := from; i < min(from+2, to); i++ {
+				if values[i] > 0 {
+					found.signs |= 1 << ((start.from*int64(each) + int64(i)) % 2)
+				}
+			}
+			runs, next = append(runs, found), to
+			break
 		}
 		at = next
 	}
 	return runs
 }
 
-// find returns the runs of fill in a box that has no stride, each as a gap of one stream. They include any zeros of stored gaps.
-func find(samples []byte, box signal.Box, coding signal.Coding, rule recipe.FillRule, atEnd int) (runs []signal.Gap) {
-	size := coding.Bytes(box.Len())
-	for i := range box.Streams {
-		for _, s := range runsIn(samples[int64(i)*size:][:size], coding, rule, atEnd) {
-			runs = append(runs, signal.Gap{Stream: box.Stream + i, Streams: 1, From: box.From + s.From, To: box.From + s.To})
-		}
-	}
-	return runs
-}
-
 // outside returns the parts of some runs, which are in order of stream and time, that are in no gap and have at least so many samples.
-func outside(runs, gaps []signal.Gap, least int64) (rest []signal.Gap) {
+func outside(runs []run, gaps []signal.Gap, least int64) (rest []run) {
 	var own []span
-	for i, run := range runs {
-		if i == 0 || run.Stream != runs[i-1].Stream {
-			own = timesOf(gaps, run.Stream)
+	for i, r := range runs {
+		if i == 0 || r.stream != runs[i-1].stream {
+			own = timesOf(gaps, int(r.stream))
 		}
-		end := span{From: run.To, To: run.To}
-		met := recipe.Meeting(own, run.From, run.To)
-		for _, g := range append(met[:len(met):len(met)], end) {
-			if g.From-run.From >= least {
-				rest = append(rest, signal.Gap{Stream: run.Stream, Streams: 1, From: run.From, To: g.From})
+		met := recipe.Meeting(own, r.from, r.to)
+		for _, g := range append(slices.Clip(met), span{From: r.to, To: r.to}) {
+			part := r
+			part.to, r.from = g.From, g.To
+			if part.to-part.from >= least {
+				rest = append(rest, part)
 			}
-			run.From = g.To
 		}
 	}
 	return rest
+}
+
+// count adds to a census for each stream of a box. It takes only the times of own, and is given the box's runs and gaps.
+func count(all []recipe.FillCensus, samples []byte, box signal.Box, own span, coding signal.Coding, rule recipe.FillRule, runs []run, gaps []signal.Gap) {
+	each := coding.Values()
+	for i := range all {
+		c, lost := &all[i], timesOf(gaps, box.Stream+i)
+		for ; len(runs) > 0 && runs[0].stream == int64(box.Stream+i); runs = runs[1:] {
+			r := runs[0]
+			lost = append(lost, span{From: r.from, To: r.to})
+			if r.kind == recipe.LevelFill {
+				c.Signs[r.signs] += max(0, min(r.to, own.To)-max(r.from, own.From))
+			}
+		}
+		lost = recipe.Joined(lost, 0)
+		for at := fft.CeilDiv(own.From*each, recipe.FillStride) * recipe.FillStride; at < own.To*each; at += recipe.FillStride {
+			for len(lost) > 0 && lost[0].To*each <= at {
+				lost = lost[1:]
+			}
+			if len(lost) > 0 && lost[0].From*each <= at {
+				continue
+			}
+			var value [1]float32
+			coding.Decode(value[:], samples, (int64(i)*box.Len()-box.From)*each+at)
+			c.Live++
+			if rule.KindOf(value[0]) == recipe.DoubtfulFill {
+				c.Alike++
+			}
+		}
+	}
+}
+
+// findAlone returns the fill of a box, as far as its own samples can judge. A stream that has nothing else is taken to be lost throughout.
+func findAlone(samples []byte, box signal.Box, coding signal.Coding, rule recipe.FillRule, atEnd int) (gaps []signal.Gap) {
+	runs := find(samples, box, coding, rule, atEnd)
+	if len(runs) == 0 {
+		return nil
+	}
+	all := make([]recipe.FillCensus, box.Streams)
+	count(all, samples, box, span{From: box.From, To: box.To}, coding, rule, runs, nil)
+	for _, r := range runs {
+		c := all[int(r.stream)-box.Stream]
+		if c.Trusts(r.kind) || !rule.Widened && r.kind == recipe.DoubtfulFill && c.Alike == 0 {
+			gaps = append(gaps, r.gap())
+		}
+	}
+	return gaps
 }
 
 // timesOf returns those of one stream's gaps that are not swept, in order and apart.
@@ -136,8 +195,8 @@ func Cleared(read Reader, m signal.Meta) Reader {
 		if err := read(ctx, wide, rows.Bytes); err != nil {
 			return err
 		}
-		for _, run := range find(rows.Bytes, wide, coding, rule, rule.Least) {
-			run.Clear(rows.Bytes, wide, coding.Bytes(1))
+		for _, g := range findAlone(rows.Bytes, wide, coding, rule, rule.Least) {
+			g.Clear(rows.Bytes, wide, coding.Bytes(1))
 		}
 		signal.Copy(dst, box, rows.Bytes, wide, coding.Bytes(1))
 		return nil
@@ -157,5 +216,5 @@ func Zeros(m signal.Meta, box signal.Box, samples []byte) []signal.Gap {
 		return nil
 	}
 	quiet := recipe.FillRule{Least: rule.Least, Quiet: true, Near: rule.Near}
-	return find(samples, box, m.Coding.Plain(), quiet, rule.Least/2)
+	return findAlone(samples, box, m.Coding.Plain(), quiet, rule.Least/2)
 }

@@ -196,3 +196,22 @@ func TestNoiseFoldsFlatBesideACarrierOutsideTheBand(t *testing.T) {
 		}
 	}
 }
+
+func TestNoiseFoldsFlatBesideAWeakCarrierJustOutsideANarrowBand(t *testing.T) {
+	const samples, period = 1 << 22, 1 << 17
+	var gaps []signal.Gap
+	for at := int64(period / 2); at < samples; at += period {
+		gaps = append(gaps, signal.Gap{Streams: 1, From: at, To: at + period/8})
+	}
+	l := scan(1, samples, gaps...)
+	for i, values := 0, signal.As[complex64](l.Data); i < samples; i++ {
+		if values[i] != 0 {
+			values[i] += complex64(cmplx.Rect(1.2, 2*math.Pi*1.05/128*float64(i)))
+		}
+	}
+	args := foldOf(dedisperse(0, ""))
+	args.Period, args.Bins, args.Band = period*1e-6, 256, fmt.Sprint(l.Meta.FreqMHz-l.Meta.BWMHz/128, ":", l.Meta.FreqMHz+l.Meta.BWMHz/128)
+	if err := l.then(t, args).unevenFold(t, 64); err != nil {
+		t.Error(err)
+	}
+}

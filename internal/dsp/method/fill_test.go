@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow/flowtest"
@@ -122,7 +123,7 @@ func TestNoiseWithFillFoldsAsItDoesWithout(t *testing.T) {
 // A join conjugates the samples of a member that has the other sideband.
 func TestFillIsFoundOnceItsSidebandIsReversed(t *testing.T) {
 	const samples = 1 << 19
-	for bits, value := range map[int]float32{2: -3.316505, 32: -128} {
+	for bits, value := range map[int]float32{2: -3.316505, 16: -128, 32: math.MinInt32} {
 		input, fill := sampledNoise(bits, samples)
 		clean := foldWithFill(t, All[0], recipe.Args{}, input)
 		fill(0, 5000, 7000, value)
@@ -150,4 +151,67 @@ func TestAPolarisationThatIsOffLeavesTheOther(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAPolarisationIsJudgedByAllOfItsTime(t *testing.T) {
+	const samples = 1 << 19
+	for name, c := range map[string]struct {
+		dead int64 // the samples that the second lacks
+		want float32
+	}{"dead": {samples, 0.5}, "late": {samples / 4, 1}} {
+		input, fill := sampledNoise(8, samples)
+		clean := foldWithFill(t, All[0], recipe.Args{}, input)
+		fill(0, 0, samples/5, 0)
+		fill(1, 0, c.dead, 0)
+		for turn := int64(0); turn < samples/8192; turn += 2 {
+			fill(1, turn*8192, turn*8192+3000, 0)
+		}
+		for bin, power := range foldWithFill(t, All[0], recipe.Args{}, input) {
+			if ratio := power / clean[bin] / c.want; !(0.95 < ratio && ratio < 1.05) {
+				t.Errorf("if it is %s, bin %d has %.4g times the power that it should", name, bin, ratio)
+			}
+		}
+	}
+}
+
+func TestRunsThatTheSamplesGiveByThemselvesAreNoFill(t *testing.T) {
+	const samples = 1 << 17
+	random := rand.New(rand.NewPCG(5, 6))
+	for name, c := range map[string]struct {
+		bits  int
+		value func(i int64) float64
+	}{
+		"a weak channel":         {8, func(int64) float64 { return math.Round(0.19 * random.NormFloat64()) }},
+		"a slow tone":            {2, func(i int64) float64 { return math.Copysign(3.316505, math.Sin(float64(i)/300)) }},
+		"a constant":             {32, func(int64) float64 { return -128 }},
+		"quiet unsigned samples": {32, func(int64) float64 { return math.Round(128 + 0.2*random.NormFloat64()) }},
+	} {
+		input, fill := sampledNoise(c.bits, samples)
+		for i := range int64(samples) {
+			fill(0, i, i+1, float32(c.value(i)))
+			fill(1, i, i+1, float32(c.value(i)))
+		}
+		got, want := foldWithFill(t, All[0], recipe.Args{}, input), foldWithFill(t, All[0], recipe.Args{Definition: 5}, input)
+		for bin := range got {
+			if math.Abs(float64(got[bin]/want[bin]-1)) > 1e-4 {
+				t.Errorf("for %s, bin %d has %g, and %g if no fill is sought", name, bin, got[bin], want[bin])
+			}
+		}
+	}
+}
+
+func TestZerosAmongFloatsDoNotDimAFold(t *testing.T) {
+	const samples = 1 << 17
+	input, fill := sampledNoise(32, samples)
+	clean := foldWithFill(t, All[0], recipe.Args{}, input)
+	for turn := int64(0); turn < samples/8192; turn += 2 {
+		fill(0, turn*8192, turn*8192+4096, 0)
+	}
+	var broken error
+	for bin, power := range foldWithFill(t, All[0], recipe.Args{}, input) {
+		if power < 0.9*clean[bin] {
+			broken = fmt.Errorf("bin %d has %.2g of the noise's power", bin, power/clean[bin])
+		}
+	}
+	knownbug.Expect(t, "A recorder's zeros count as samples once they are stored as floats", broken)
 }

@@ -37,15 +37,26 @@ func (r *Recipe) GuardsNarrowedBand() bool {
 // guardsFromAnyCarrier is false for the definitions that guarded only searches, and only from the brightest.
 func (r *Recipe) guardsFromAnyCarrier() bool { return r.Args.Definition >= filledDefinition }
 
-// OutsideGuardBlocks returns how many go on each side. Two hold all but 5e-9 of the ringing. It is given the whole channel's level over
-// that of the band's median block and, outside gaps, over the band's mean. A pulse raises the first but not the second.
-func (r *Recipe) OutsideGuardBlocks(overMedian, overMean float64) int64 {
+// RingingSamples is how far into each end of a gap the ringing is measured.
+const RingingSamples = 128
+
+// Outside describes what a cell's channel has outside a narrowed band.
+type Outside struct {
+	// OverMedian is the whole channel's level over that of the band's median block. OverMean is that outside gaps, over the band's mean, which a pulse does not raise.
+	OverMedian, OverMean float64
+	// Ringing is the energy within an end of a gap, on average, over the band's mean power. Noise gives about 1.
+	// A carrier that is just outside a narrow band gives far more, though it hardly raises the channel's level.
+	Ringing float64
+}
+
+// OutsideGuardBlocks returns how many go on each side. Two hold all but 5e-9 of the ringing.
+func (r *Recipe) OutsideGuardBlocks(o Outside) int64 {
 	switch all, wide := r.guardsFromAnyCarrier(), r.searchesWideSamples(); {
-	case wide && overMedian > 1e8, all && overMean > 1e8:
+	case wide && o.OverMedian > 1e8, all && o.OverMean > 1e8:
 		return LoudestCarrier
-	case wide && overMedian > 1e4, all && overMean > 100:
+	case wide && o.OverMedian > 1e4, all && max(o.OverMean, o.Ringing) > 100:
 		return 2
-	case all && overMean > 2:
+	case all && (o.OverMean > 2 || o.Ringing > 5):
 		return 1
 	}
 	return 0

@@ -13,20 +13,20 @@ import (
 // the stored gaps, whose values are all the same and are one of its FillRule's. They may also alternate in sign,
 // as a join makes them do if it reverses a member's sideband. Fill reads as zero, and counts as a gap.
 
-// FillSurvey is how many of the samples that a job reads first show whether a polarisation is off: fill takes over half of them in it, and not in
-// the other. Its fill is then a gap only where both have it, since a gap in one takes both, and the other is all that the receiver has left.
-const FillSurvey = 1 << 17
+// Real samples can make such runs too, so each stream's are judged together, by its FillCensus.
 
-// FillRule says which runs of one value are fill. Its zero value finds none.
+// FillRule says which runs of one value may be fill. Its zero value finds none.
 type FillRule struct {
 	// Least is the fewest values in a run, counting real and imaginary parts apart.
 	Least int
-	// Lowest is the value of a zero byte in offset binary. It is 0 if that is not sought.
+	// Lowest is the size of the value of a zero byte in offset binary, or 0.
 	Lowest float32
-	// Quiet says that 0 is one, and so is Near, which is the value of a zero byte in two's complement.
+	// Widened says that the samples may once have had fewer bits, and so another lowest value.
+	Widened bool
+	// Quiet says that 0 may be, and so may Near, which is the size of a zero byte in two's complement.
 	Quiet bool
 	Near  float32
-	// Any says that every level is one. Even a saturated sampler changes its sign.
+	// Any says that every level may be. Even a saturated sampler changes its sign.
 	Any bool
 }
 
@@ -36,15 +36,15 @@ func FillRuleOf(m signal.Meta) FillRule {
 	switch {
 	case m.Kind != signal.Voltage || m.FromDetected():
 		return FillRule{}
-	case c.Bits == 32: // a join of mixed sidebands reads 8 bits as floats
-		return FillRule{Least: 128, Lowest: math.MinInt8}
+	case c.Bits == 32:
+		return FillRule{Least: 128, Widened: true}
 	case c.Bits <= 2:
 		return FillRule{Least: 128 / c.Bits, Any: true}
-	case c.Levels == nil:
-		return FillRule{Least: 128, Lowest: -float32(int(1) << (c.Bits - 1)), Quiet: true}
+	case c.Levels == nil: // a join of mixed sidebands reads 8 bits as 16
+		return FillRule{Least: 128, Lowest: float32(int(1) << (c.Bits - 1)), Quiet: true, Widened: c.Bits == 16}
 	}
 	least := slices.MinFunc(c.Levels, func(a, b float32) int { return cmp.Compare(a*a, b*b) })
-	return FillRule{Least: 128, Lowest: slices.Min(c.Levels), Quiet: true, Near: max(least, -least)}
+	return FillRule{Least: 128, Lowest: -slices.Min(c.Levels), Quiet: true, Near: max(least, -least)}
 }
 
 // Loud returns the rule without the fill that adds no power.
@@ -53,13 +53,68 @@ func (f FillRule) Loud() FillRule {
 	return f
 }
 
-// Has reports whether a long run of some value is fill.
-func (f FillRule) Has(v float32) bool {
-	if v == 0 {
-		return f.Quiet
+// FillKind says how sure a run of some value is to be fill.
+type FillKind int64
+
+// The kinds.
+const (
+	NoFill FillKind = iota
+	// SureFill is the coding's lowest value.
+	SureFill
+	// LevelFill is a level of 1 or 2 bits, which a slow tone can hold too.
+	LevelFill
+	// DoubtfulFill is zero, or another coding's lowest value. It is fill only among noise.
+	DoubtfulFill
+)
+
+// KindOf returns that of a long run of some value.
+func (f FillRule) KindOf(v float32) FillKind {
+	switch size := math.Float32frombits(math.Float32bits(v) << 1 >> 1); {
+	case f.Quiet && (size == 0 || size == f.Near), f.Widened && isLowestOfACoding(size) && size != f.Lowest:
+		return DoubtfulFill
+	case size == 0:
+		return NoFill
+	case f.Any:
+		return LevelFill
+	case size == f.Lowest:
+		return SureFill
 	}
-	return f.Any || v == f.Lowest || v == -f.Lowest || f.Quiet && (v == f.Near || v == -f.Near)
+	return NoFill
 }
+
+// isLowestOfACoding knows integers of 4 to 32 bits, and VDIF's levels for 4 and 8.
+func isLowestOfACoding(size float32) bool {
+	return size == 1<<3 || size == 1<<7 || size == 1<<15 || size == 1<<31 || size == 8/float32(2.95) || size == 127.5/35.5
+}
+
+// FillStride is how far apart the values of a FillCensus lie. The first is the signal's own first.
+const FillStride = 61
+
+// FillCensus describes one stream, over all the time that a job reads.
+type FillCensus struct {
+	// Live counts one in FillStride of the values outside runs and gaps, and Alike those of them that could be in a run of DoubtfulFill.
+	Live, Alike int64
+	// Signs counts the samples in runs of LevelFill. Bit 0 of its index is set if their even values are positive, and bit 1 if their odd ones are.
+	Signs [4]int64
+}
+
+// Trusts reports whether the stream's runs of some kind are fill. A weak channel is mostly zeros
+// between its runs too, and a tone holds each level as long as its opposite.
+func (c FillCensus) Trusts(kind FillKind) bool {
+	const leastLive, mostAlike, mostOpposed = 16, 0.8, 1.0 / 8
+	switch s := c.Signs; kind {
+	case DoubtfulFill:
+		return c.Live >= leastLive && float64(c.Alike) < mostAlike*float64(c.Live)
+	case LevelFill:
+		return float64(min(s[0], s[3])+min(s[1], s[2])) <= mostOpposed*float64(s[0]+s[1]+s[2]+s[3])
+	default:
+		return kind == SureFill
+	}
+}
+
+// IsOff reports whether a polarisation has next to nothing, beside the other. Its fill is then
+// no gap, since a gap in one takes both, and the other is all that the receiver has left.
+func (c FillCensus) IsOff(other FillCensus) bool { return 16*c.Live < other.Live }
 
 // FillRule returns the job's. A search has its own rule for zeros: see FindsDropouts. And since
 // --sk would test what a filter makes of zeros, it finds those in floats too.

@@ -3,6 +3,7 @@ package reference
 import (
 	"context"
 	"fmt"
+	"maps"
 	"runtime"
 	"slices"
 
@@ -20,19 +21,18 @@ func withoutFill(ctx context.Context, r *recipe.Recipe, input Reader) (context.C
 		return ctx, input, nil
 	}
 	stored, all := r.Stored(r.Input.Range(0, r.Input.Samples))
-	runs := make([][]stretch, stored.Streams())
+	runs, census := make([][]stretch, stored.Streams()), make([]recipe.FillCensus, stored.Streams())
 	err := parallel(ctx, all.Streams, runtime.GOMAXPROCS(0), func(ctx context.Context, i int) (err error) {
-		runs[all.Stream+i], err = fillOf(ctx, r, input, all.Stream+i)
+		runs[all.Stream+i], census[all.Stream+i], err = fillOf(ctx, r, input, all.Stream+i)
 		return err
 	})
 	if err != nil {
 		return nil, nil, fmt.Errorf("reading the input: %w", err)
 	}
 	lost := slices.Clone(runs)
-	start := stretch{all.From, min(all.From+recipe.FillSurvey, all.To)}
 	for stream := 0; stream < len(runs) && stored.NPol == 2; stream++ {
-		if other := runs[stream^1]; mostlyIn(start, runs[stream]) && !mostlyIn(start, other) {
-			lost[stream] = sharedTimes(runs[stream], other)
+		if census[stream].IsOff(census[stream^1]) {
+			lost[stream] = nil
 		}
 	}
 	cleared := func(ctx context.Context, box signal.Box, dst []byte) error {
@@ -46,56 +46,87 @@ func withoutFill(ctx context.Context, r *recipe.Recipe, input Reader) (context.C
 	return recipe.WithFill(ctx, gaps), cleared, nil
 }
 
-// fillOf returns the fill of one stored stream, by looking at every sample that the job reads.
-func fillOf(ctx context.Context, r *recipe.Recipe, input Reader, stream int) (runs []stretch, _ error) {
+// eachValue visits all that a job reads of one stored stream, outside its gaps. Each value has its number, with real and imaginary parts counted apart.
+func eachValue(ctx context.Context, r *recipe.Recipe, input Reader, stream int, visit func(number int64, v float32)) error {
 	const chunk = 1 << 16
 	stored, all := r.Stored(r.Input.Range(0, r.Input.Samples))
 	gaps, err := r.StoredGaps(ctx, signal.Box{Stream: stream, Streams: 1, From: all.From, To: all.To})
 	if err != nil {
-		return nil, err
+		return err
 	}
-	known, rule := union(lostIn(gaps, stream).plain), r.FillRule()
-	each := stored.Coding.Values()
-	// These count values, in a run that keeps its sign and in one that alternates.
-	var steady, alternating stretch
-	var last float64
-	follow := func(run *stretch, at int64, goesOn bool) {
-		if !goesOn || at != run.to {
-			if whole := (stretch{(run.from + each - 1) / each, run.to / each}); (whole.to-whole.from)*each >= int64(rule.Least) {
-				runs = append(runs, whole)
-			}
-			run.from = at
-		}
-		run.to = at + 1
-	}
-	room := make([]complex128, chunk)
+	known, each, room := union(lostIn(gaps, stream).plain), stored.Coding.Values(), make([]complex128, chunk)
 	for from := all.From; from < all.To; from += chunk {
 		samples := room[:min(chunk, all.To-from)]
 		if err := decode(ctx, input, stored.Coding, streamBox(stream, from, samples), samples); err != nil {
-			return nil, err
+			return err
 		}
 		for i, sample := range samples {
-			for part, v := range []float64{real(sample), imag(sample)}[:each] {
-				if at := from + int64(i); rule.Has(float32(v)) && !holds(known, at) {
-					follow(&steady, at*each+int64(part), v == last)
-					follow(&alternating, at*each+int64(part), v == -last)
-					last = v
-				}
+			at, parts := from+int64(i), [...]float64{real(sample), imag(sample)}
+			for part := int64(0); part < each && !holds(known, at); part++ {
+				visit(at*each+part, float32(parts[part]))
 			}
 		}
 	}
-	follow(&steady, 0, false)
-	follow(&alternating, 0, false)
-	return union(runs), nil
+	return nil
 }
 
-// mostlyIn reports whether some runs have over half of a stretch.
-func mostlyIn(s stretch, runs []stretch) bool {
-	var samples int64
-	for _, part := range sharedTimes([]stretch{s}, runs) {
-		samples += part.to - part.from
+// repetition is a run of values that keep their sign, or that alternate.
+type repetition struct {
+	stretch
+	sign       float32
+	even, last float32 // its values that have even numbers, and its latest
+}
+
+// fillOf returns the fill of one stored stream, and its census.
+func fillOf(ctx context.Context, r *recipe.Recipe, input Reader, stream int) (fill []stretch, census recipe.FillCensus, _ error) {
+	stored, _ := r.Stored(r.Input.Range(0, 1))
+	rule, each := r.FillRule(), stored.Coding.Values()
+	byKind, runs := map[recipe.FillKind][]stretch{}, []repetition{{sign: 1}, {sign: -1}}
+	end := func(run repetition) {
+		whole, kind := stretch{(run.from + each - 1) / each, run.to / each}, rule.KindOf(run.last)
+		if (whole.to-whole.from)*each < int64(rule.Least) || kind == recipe.NoFill {
+			return
+		}
+		byKind[kind] = append(byKind[kind], whole)
+		positive := map[bool]int{true: 1}
+		if kind == recipe.LevelFill {
+			census.Signs[positive[run.even > 0]+2*positive[run.sign*run.even > 0]] += whole.to - whole.from
+		}
 	}
-	return 2*samples > s.to-s.from
+	err := eachValue(ctx, r, input, stream, func(number int64, v float32) {
+		for i := range runs {
+			run := &runs[i]
+			if number != run.to || v != run.sign*run.last {
+				end(*run)
+				run.from = number
+			}
+			run.to, run.last = number+1, v
+			if number%2 == 0 {
+				run.even = v
+			}
+		}
+	})
+	if err != nil {
+		return nil, census, err
+	}
+	end(runs[0])
+	end(runs[1])
+	all := union(slices.Concat(slices.Collect(maps.Values(byKind))...))
+	err = eachValue(ctx, r, input, stream, func(number int64, v float32) {
+		if number%recipe.FillStride != 0 || holds(all, number/each) {
+			return
+		}
+		census.Live++
+		if rule.KindOf(v) == recipe.DoubtfulFill {
+			census.Alike++
+		}
+	})
+	for kind, some := range byKind {
+		if census.Trusts(kind) {
+			fill = append(fill, some...)
+		}
+	}
+	return union(fill), census, err
 }
 
 // sharedTimes returns the times that are in both of two lists, each in order and apart.

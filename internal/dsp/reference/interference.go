@@ -197,11 +197,17 @@ func (j *job) guardFromOutside(ctx context.Context, e *examined, cell int64, gap
 			}
 		}
 		if slices.Sort(powers); len(powers) > 0 {
-			valid := 1.0
-			for _, g := range sharedTimes([]stretch{{from, to}}, gaps[pol].plain) {
+			valid, ringing, mean := 1.0, 0.0, floats.Sum(powers)/float64(len(powers))
+			own := sharedTimes([]stretch{{from, to}}, gaps[pol].plain)
+			for _, g := range own {
 				valid -= float64(g.to-g.from) / float64(to-from)
+				for at := g.from; at < g.to; at++ {
+					if min(at-g.from, g.to-1-at) < recipe.RingingSamples {
+						ringing += power(p.x[at-from]) / float64(2*len(own))
+					}
+				}
 			}
-			blocks = max(blocks, r.OutsideGuardBlocks(p.level/powers[len(powers)/2], p.level*float64(len(powers))/(valid*floats.Sum(powers))))
+			blocks = max(blocks, r.OutsideGuardBlocks(recipe.Outside{OverMedian: p.level / powers[len(powers)/2], OverMean: p.level / valid / mean, Ringing: ringing / mean}))
 		}
 	}
 	var times []stretch

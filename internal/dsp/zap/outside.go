@@ -32,7 +32,8 @@ func (w *surveyor) guardFromOutside(c *cell) error {
 		}
 		if slices.Sort(powers); len(powers) > 0 {
 			ratio := p.level / powers[len(powers)/2]
-			blocks = max(blocks, r.OutsideGuardBlocks(ratio, p.level/valid/stat.Mean(powers, nil)))
+			mean := stat.Mean(powers, nil)
+			blocks = max(blocks, r.OutsideGuardBlocks(recipe.Outside{OverMedian: ratio, OverMean: p.level / valid / mean, Ringing: w.energyInGaps(c, pol) / mean}))
 			if ratio > recipe.OutsideCarrier && r.RefusesDrowningCarriers() && !c.dropped { // wild samples count in the level
 				return errs.Invalid.Errorf("the channel that --band takes a part of has over %g times that part's power, so what leaks in would take the search past its tolerance: search whole channels, and leave the carrier out with --zap-band", recipe.OutsideCarrier)
 			}
@@ -43,4 +44,16 @@ func (w *surveyor) guardFromOutside(c *cell) error {
 	c.blanks = append(c.blanks, guards...)
 	w.count(c, listed, without(guards, gaps))
 	return nil
+}
+
+// energyInGaps returns the mean energy within an end of a polarisation's gaps in a cell, or 0 if it has none.
+func (w *surveyor) energyInGaps(c *cell, pol int) (energy float64) {
+	gaps := c.within(c.pols[pol].gaps)
+	for _, g := range gaps {
+		head := min(g.From+recipe.RingingSamples, g.To)
+		for _, end := range []span{{From: g.From, To: head}, {From: max(head, g.To-recipe.RingingSamples), To: g.To}} {
+			energy += w.exactEnergy(w.samplesAt(c, pol, end.From-c.From)[:w.coding.Bytes(end.To-end.From)]) / float64(2*len(gaps))
+		}
+	}
+	return energy
 }

@@ -67,7 +67,7 @@
 //   - A gap has no guard if its length, up to 64, times the greatest sum of excesses is at most 64. If frames are dropped, both are 24.
 //     In a search, the sum is first divided by a quarter of the channels that an input channel makes, if that is over 1.
 //   - In a band within a channel, a job that has gaps or leaves anything out also blanks a block beside each break, if the channel's mean power
-//     outside gaps is over twice the band's. It blanks 2 if that is over 100 times, and 4 if over 1e8. A search of wide samples also goes by the median block.
+//     outside gaps is over twice the band's. It blanks 2 if that is over 100 times, and 4 if over 1e8. It also goes by the ringing in the gaps: see recipe/carriers.go.
 //   - A guard is a blank. But if frames are dropped it is not set to zero, the cell's impulses have guards too, and each g after the first
 //     stands for 6 frames.
 //   - The filter takes the whole input, zero beyond its ends, through each cell's response. 2-bit levels are set first.
