@@ -15,6 +15,6 @@ After a mismatch the holders reread their own copies, and only they call one wro
 **Limits.**
 
 - A part of a piece, as in a redistribution by stream, is not verified by reading the whole, which could take 64 times the traffic. The parts' sums must add up before the commit. If they don't, the copies are reread and the move is tried again.
-- Lost+found takes a file's sum from the first copy that it meets, so that sum judges no copy.
+- Lost+found takes a file's sum from the first copy that it meets, so that sum judges no copy. A model tester then lost the right copy to a drain, which had copied the other. So each new home now copies the file whose place it takes, and a late file with other bytes is adopted beside the first.
 - If an old label's manifest can't be read, its file is copied with page checksums alone, since a second copy matters more.
 - Ordinary reads and most jobs test only pages, so a wrong copy is served until something finds it. The scrubber does within six days.

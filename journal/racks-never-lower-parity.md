@@ -10,13 +10,15 @@
 | 14 and 2 | 9+3 by nodes | 9+3 stays. 2+2 becomes 2+3, the only code that gains a node and keeps the rack |
 | 14 and 3 | 3+3 | 9+3 becomes 3+3 |
 | 4, 4 and 1 | 2+2, which does not need the lone node | keeps its code |
-| 6 and 2, with one of the two down | 2+2 by nodes, unproven until a repair has parted it | keeps its code |
+| 3, 3 and 2, with one of the two down | 3+2 in place of 4+2 | keeps its code |
+| 6 and 2, with one of the two down | waits, and status counts it | keeps its code |
 | 6 and 1, after a removal | two copies | 2+2 becomes two copies, as bug 166 requires. 4+2 stays |
 
 | Option | Result |
 |---|---|
 | Judge by each recording's own homes | Not needed. A code says enough: one that is too wide for the nodes, or was cut for racks that no longer hold it, has lost a home. So `Room` stays a function of the roster, with no history. |
 | Choose every code so that it can lose any one node | Tried. It takes racks of 3, 3 and 2 from 4+2 to 3+2, for a tenth more room. It is kept only for racks of fewer than *m* nodes. |
+| Seal by nodes while a small rack lacks a node, and let a repair part the stripes later | Tried, and a model tester broke it twice. The spares of those unproven stripes filled the disks, and a redistribution crowded a recording that had survived a rack. |
 | Always keep stripes by nodes after a removal | Tried. It failed the test of bug 166. |
 | 2+3 or 1+2 for new recordings beside a small rack | Rejected. They keep both promises, but take 2.5 and 3 times the room, and each node of the small rack would hold half or all of every recording. |
 

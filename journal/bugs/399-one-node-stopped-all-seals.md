@@ -4,4 +4,4 @@
 - **Cause.** Racks that held no code gave two copies, and a code counted on every home that the racks had.
 - **Fix.** See [the policy](../racks-never-lower-parity.md). Status counts every mark.
 - **Cost.** Racks of 4, 4 and 1 get 2+2 in place of 3+2.
-- **Tests.** `TestSmallRacksTakeNoParityFromACode`, `TestOneNodeThatIsDownStopsNoSeal` and `TestStripesThatLackANodeOfASmallRackAreProvenOnceItReturns`.
+- **Tests.** `TestSmallRacksTakeNoParityFromACode`, `TestOneNodeThatIsDownStopsNoSeal` and `TestASealDoesWithoutANodeOfASmallRackButNeverCrowdsAnother`.

@@ -251,8 +251,14 @@ func (lf *LostAndFound) adoptedAlready(ctx context.Context, writer uint64, files
 		}
 		var listed []replica.Piece
 		for p, unread := range lf.env.FilesInReach(ctx, v) {
-			if unread == nil && asked[p.Copies[0].File.First()] != nil {
+			// An unclaimed file with other bytes may be the right one, so it is adopted too.
+			if file := asked[p.Copies[0].File.First()]; unread == nil && file != nil && (p.Stripe != nil || file.Sum == p.Sum) {
 				listed = append(listed, p)
+			}
+		}
+		for i, p := range listed {
+			if p.Stripe == nil {
+				listed[i] = version.AsVouchedFor(h.Ref(), p)
 			}
 		}
 		located, found, err := lf.versions.SurveyHomes(ctx, v.Groups, listed, replica.ByReread)

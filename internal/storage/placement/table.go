@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"maps"
 	"math/bits"
 	"math/rand/v2"
 	"slices"
@@ -18,28 +19,7 @@ const groupsPerDisk = 64
 //
 // Invariant: a group's homes are on different nodes, with at most code.M in any of RacksFor.
 func Table(r *replica.Roster, code Code, usable func(replica.Site) bool) []Slots {
-	return tableIn(RacksFor(r, code), r, code, usable)
-}
-
-// CrowdedTable is for when Table is empty only for lack of one node, which a small rack can't do without. It goes by nodes alone.
-// Its stripes stay unproven until a repair has parted them.
-func CrowdedTable(r *replica.Roster, code Code, usable func(replica.Site) bool) []Slots {
-	lacking := map[int]bool{}
-	for _, site := range r.Sites {
-		lacking[site.Node] = true
-	}
-	for _, site := range r.Sites {
-		if usable(site) {
-			delete(lacking, site.Node)
-		}
-	}
-	if len(lacking) != 1 || !RoomInUse(r).Holds(code) {
-		return nil
-	}
-	return tableIn(racksIn(r, false), r, code, usable)
-}
-
-func tableIn(racks Racks, r *replica.Roster, code Code, usable func(replica.Site) bool) []Slots {
+	racks := RacksFor(r, code)
 	sites := slices.DeleteFunc(slices.Clone(r.Sites), func(site replica.Site) bool { return !usable(site) })
 	isUsable := bySegment(sites)
 	all := drawGroups(racks, r, code, r.Sites)
@@ -115,4 +95,29 @@ func (s Slots) inRackOf(racks []string, node int) (n int) {
 		}
 	}
 	return n
+}
+
+// TakesStripes reports whether a site can be a home of new ones.
+func (v View) TakesStripes(site replica.Site) bool {
+	f := v(site)
+	return !v.Spent(site) && !f.Out() && !f.Full && !f.Maintained
+}
+
+// WithoutOne returns a code with a piece fewer, if its racks need a node that can't take stripes now and can then do without it.
+// That survives as much, and takes a little more room. Otherwise it returns the code as it is.
+func WithoutOne(r *replica.Roster, view View, code Code) Code {
+	if !r.HasRacks() || code.K <= code.M || !RoomInUse(r).Holds(code) {
+		return code
+	}
+	usable := map[int]bool{}
+	for _, site := range r.Sites {
+		if view.TakesStripes(site) {
+			usable[site.Node] = true
+		}
+	}
+	now := RoomOn(r, slices.Collect(maps.Keys(usable)))
+	if len(usable) >= code.Width() && now.Homes[code.M] == code.Width()-1 {
+		code.K--
+	}
+	return code
 }

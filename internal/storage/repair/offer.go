@@ -46,6 +46,8 @@ type offered struct {
 	Sources []replica.Copy `json:"sources"`
 	// Further are read only if the Sources fail, since they may not have been made.
 	Further []replica.Copy `json:"further,omitempty"`
+	// Replaced has, by slot, the old homes' copies of a file that no checksum vouches for. They may differ, so each new home copies the one whose place it takes.
+	Replaced []replica.Copy `json:"replaced,omitempty"`
 	// Bare leaves the labelling to the collector, since the holding is not known.
 	Bare bool `json:"bare,omitempty"`
 	// Wrong says that the segment's file is to be replaced, even if it seems whole.
@@ -184,6 +186,12 @@ func (rep *Repairer) restore(ctx context.Context, to replica.Copy, f offered, sl
 		p.Copies = slices.DeleteFunc(p.Copies, func(c replica.Copy) bool { return c == but || rep.files.Lost(roster, c.Node) })
 		return rep.files.Restore(ctx, segment.Background, p, to)
 	}
+	//guard:restore-own-slot len(f.Replaced) > slot
+	if len(f.Replaced) > slot && f.Replaced[slot] != to && rep.files.Serves(f.Replaced[slot]) {
+		if err := from(f.Replaced[slot:][:1], to); !errors.Is(err, replica.ErrEveryCopyBad) {
+			return err
+		}
+	}
 	err := from(f.Sources, to) // if it is not there, it would be reported as damaged
 	if errors.Is(err, replica.ErrNoCopy) {
 		// If the file is here but rotten, its good pages may be the only ones. A disk from before a link was made has the first name.
@@ -298,7 +306,11 @@ func (rep *Repairer) stillHeld(ctx context.Context, seg *segment.Segment, entrie
 		for slot, m := range l.Members { // a whole copy there would be offered by its holder, but a decoding needs K at once
 			further = append(further, replica.Copy{Site: from.Goal().At(slot), File: m.Name}, replica.Copy{Site: cmp.Or(from.Former, &from.Homes).At(slot), File: m.Name})
 		}
-		files, offers, holdings = append(files, upkeep.File{Entry: e, Seg: seg}), append(offers, offered{Label: l, Sources: sources, Further: further}), append(holdings, found[ids[i]])
+		file := offered{Label: l, Sources: sources, Further: further}
+		if l.K == 0 && l.FileIn(0, nil).Sum == 0 {
+			file.Replaced = sources[1:]
+		}
+		files, offers, holdings = append(files, upkeep.File{Entry: e, Seg: seg}), append(offers, file), append(holdings, found[ids[i]])
 	}
 	return files, offers, holdings, err
 }

@@ -3,7 +3,6 @@ package replica
 import (
 	"context"
 	"hash/crc32"
-	"io"
 	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
@@ -107,9 +106,6 @@ func (s *Store) untilRight(ctx context.Context, class segment.Class, p Piece, re
 
 // ReadsRight reports whether a file here can be read from its device, and has any Sum that p has.
 func ReadsRight(ctx context.Context, seg *segment.Segment, name segment.Name, p Piece) bool {
-	if p.Sum == 0 {
-		return Reread(ctx, seg, segment.Background, name, p.Size, io.Discard) == nil
-	}
 	return judge(ctx, seg, segment.Background, name, p) == Sound
 }
 
@@ -117,12 +113,15 @@ func ReadsRight(ctx context.Context, seg *segment.Segment, name segment.Name, p 
 func judge(ctx context.Context, seg *segment.Segment, class segment.Class, name segment.Name, p Piece) Condition {
 	isRight := func(name segment.Name) (bool, error) {
 		sum, err := SumOnDevice(ctx, seg, class, name, p)
-		if err == nil && sum == p.Sum {
+		switch {
+		case err != nil || p.Sum == 0:
+			return true, err
+		case sum == p.Sum:
 			seg.NoteRight(name)
-		} else if err == nil && p.Sum != 0 {
+		default:
 			seg.NoteWrong(name)
 		}
-		return sum == p.Sum, err
+		return sum == p.Sum, nil
 	}
 	if right, err := isRight(name); err != nil || right {
 		return conditionAfter(seg, err)

@@ -57,7 +57,7 @@ func (rw *Rewriter) sealNow(ctx context.Context, caller api.Caller, v *version.V
 	}
 	for try := 1; !v.IsJoin(); try++ {
 		err := rw.recode(ctx, v.Ref(), written, false, func(v *version.Version, has version.Stripes) (placement.Code, error) {
-			code := rw.versions.RoomForStripes().CodeFor(has.Code)
+			code := rw.sealingCode(has.Code)
 			if err := version.MustOwn(caller, v.Owner, v.Name); err != nil {
 				return code, err
 			}
@@ -94,7 +94,17 @@ func (rw *Rewriter) whyUnsealable(v *version.Version, code placement.Code) error
 // codeFor returns the code that a version's rows are to be moved into, given the stripes that it has. Of an open append, those are the rows that it continues.
 func (rw *Rewriter) codeFor(v *version.Version, has version.Stripes) (code placement.Code) {
 	if v.Sealable() || v.Open && !placement.ByHand(&v.Signal) {
-		code = rw.versions.RoomForStripes().CodeFor(has.Code)
+		code = rw.sealingCode(has.Code)
+	}
+	return code
+}
+
+// sealingCode is Room.CodeFor, but does not wait for one node of a small rack, unless that would narrow the stripes which the rows have.
+func (rw *Rewriter) sealingCode(has placement.Code) placement.Code {
+	roster := rw.files.Roster()
+	code := placement.RoomInUse(roster).CodeFor(has)
+	if fewer := placement.WithoutOne(roster, rw.versions.View(roster), code); fewer.K >= has.K {
+		return fewer
 	}
 	return code
 }

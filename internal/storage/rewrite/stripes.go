@@ -241,10 +241,7 @@ func (rw *Rewriter) deal(code placement.Code, stays []placement.Slots) ([]placem
 // tableFor returns the sets of sites that can take a stripe now, or an error if there is none.
 func (rw *Rewriter) tableFor(roster *replica.Roster, code placement.Code) ([]placement.Slots, error) {
 	view := rw.versions.View(roster)
-	usable := func(site replica.Site) bool {
-		f := view(site)
-		return !view.Spent(site) && !f.Out() && !f.Full && !f.Maintained
-	}
+	usable := view.TakesStripes
 	fit := func(site replica.Site) bool { return usable(site) && !view.Unfit(site) }
 	table := placement.Table(roster, code, func(site replica.Site) bool { return fit(site) && roster.Sound(site) })
 	if len(table) == 0 { // without those that are slow
@@ -252,9 +249,6 @@ func (rw *Rewriter) tableFor(roster *replica.Roster, code placement.Code) ([]pla
 	}
 	if len(table) == 0 { // without the nodes that flap
 		table = placement.Table(roster, code, usable)
-	}
-	if len(table) == 0 {
-		table = placement.CrowdedTable(roster, code, usable)
 	}
 	if len(table) == 0 {
 		return nil, errs.Unavailable.Errorf("stripes of %s need %d nodes that are up, have room and are not under maintenance, with at most %d in a rack: see `chirpdb cluster status`",

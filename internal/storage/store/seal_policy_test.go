@@ -185,16 +185,16 @@ func TestOneNodeThatIsDownStopsNoSeal(t *testing.T) {
 	})
 }
 
-func TestStripesThatLackANodeOfASmallRackAreProvenOnceItReturns(t *testing.T) {
+func TestASealDoesWithoutANodeOfASmallRackButNeverCrowdsAnother(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
-		c := drainedInRacks(t, "aaaaaabb")
-		c.run().stopUntilLost(7)
+		c, _ := sealedInRacks(t, "aaabbbcc", true)
+		c.maintain(7, time.Hour)
+		c.refused(errs.Unavailable, second(c.stores[0].Redistribute(c.ctx, ann, api.RedistributeRequest{Signal: "x"})))
+		c.must(errors.Join(c.isSealed("x", narrow, false), c.outlivesARack()))
+		c.purge("x")
 		c.ingestSmall("x", 8, api.Distribution{})
-		c.soon(func() error { return errIf(!c.record("x").IsUnproven()) })
-		c.must(errors.Join(c.survives("x", 2), c.waiting(1)))
-		c.members.Start(7)
-		c.boot(7)
-		c.run(7).soon(func() error { return errors.Join(c.isSealed("x", placement.Code{K: 2, M: 2}, true), c.outlivesARack()) })
+		c.run().soon(func() error { return c.isSealed("x", threePlusTwo, true) })
+		c.must(c.outlivesARack())
 	})
 }
 

@@ -180,3 +180,26 @@ func TestAThirdCopyThatIsYetToBeMadeIsNotLoggedAsLost(t *testing.T) {
 		}
 	})
 }
+
+// No checksum there says which copy is right, so a move must keep both.
+//
+//proves:restore-own-slot
+func TestADrainKeepsBothOfTwoCopiesThatDifferInLostAndFound(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		const pieces, leaving = 24, 3
+		c := newCluster(t, 4)
+		backup := c.backup()
+		src := c.ingestSmall("x", pieces, api.Distribution{})
+		for _, p := range c.pieces("x") {
+			if slot := slices.IndexFunc(p.Copies, func(file replica.Copy) bool { return file.Node == leaving }); slot >= 0 {
+				c.must(c.stores[0].Files.Overwrite(c.ctx, p.Copies[1-slot], make([]byte, p.Size)))
+			}
+		}
+		c.acceptLoss(backup)
+		c.eventually(c.adoptionIsOver)
+		c.drainAndRemove(leaving)
+		c.must(second(c.stores[0].BringBack(c.ctx, ann, api.BringBackRequest{ID: c.found()["x"].ID, Into: "x"})))
+		c.must(second(c.stores[0].Check(c.ctx, "x")))
+		c.must(c.reads("x", src))
+	})
+}
