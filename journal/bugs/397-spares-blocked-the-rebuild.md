@@ -5,3 +5,4 @@
 - **Fix.** `yieldSpare` frees a proven version's spare on crowded disks, if a rebuild is due and each short stripe has just been read back and can be decoded. Stripes with no margin keep it until some disk is 90% full. Ranking spares last in the repair was not taken: a group holds spares and last copies alike, and labels don't tell them apart.
 - **Cost.** Until the rebuild ends, a third loss finds no spare.
 - **Tests.** `TestASpareGivesWayToARebuildOnlyIfItsStripesCanBeDecoded`.
+- **More of the kind.** A model tester found that spares also stayed on full disks once a rebuild had crowded whole stripes into a rack. They now go when some disk is 90% full (`TestTheSpareOfStripesThatARebuildHasCrowdedGivesWayOnFullDisks`).

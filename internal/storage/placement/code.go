@@ -3,9 +3,11 @@ package placement
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 )
 
@@ -49,7 +51,7 @@ const freeNodes = 2
 // Sealable reports whether a version is of the kind that is kept in stripes: a closed recording that may lie anywhere.
 func Sealable(sig *api.Signal) bool { return sig.Made == nil && !sig.Open && !ByHand(sig) }
 
-// Room is what decides the codes of a cluster's recordings. It depends only on the nodes in use, and not on how the cluster came to have them.
+// Room is what decides the codes of a cluster's recordings. It depends only on the nodes in use and any that are being drained, and not on how the cluster came to have them.
 //
 // The number of nodes decides a code's parity, and the racks only how many pieces go with that. Racks that are too few or too small
 // for the parity are passed over, as one rack is: the stripes are then placed by nodes alone.
@@ -59,6 +61,8 @@ type Room struct {
 	Homes [mostParity + 1]int `json:"homes"`
 	// Steady is Homes without one node of a rack that has fewer than M. Such a rack is probably new, or only holds a seat of the catalog.
 	Steady [mostParity + 1]int `json:"steady"`
+	// Undrained is Homes with the nodes that are being drained.
+	Undrained [mostParity + 1]int `json:"undrained"`
 	// Racked says that every node names its rack. While some do not, they are probably being named one by one.
 	Racked bool `json:"racked"`
 }
@@ -70,6 +74,12 @@ func RoomOn(r *replica.Roster, nodes []int) Room {
 		sizes[racks[node]]++
 		room.Racked = room.Racked && r.Nodes[node].Rack != ""
 	}
+	undrained := maps.Clone(sizes)
+	for node, n := range r.Nodes {
+		if n.State == member.Draining {
+			undrained[racks[node]]++
+		}
+	}
 	for m := range room.Homes {
 		homes, needed := 0, 0
 		for _, size := range sizes {
@@ -77,6 +87,9 @@ func RoomOn(r *replica.Roster, nodes []int) Room {
 			if size < m {
 				needed = 1
 			}
+		}
+		for _, size := range undrained {
+			room.Undrained[m] = min(widest, room.Undrained[m]+min(size, m))
 		}
 		room.Homes[m], room.Steady[m] = min(widest, homes), min(widest, homes-needed)
 	}
@@ -127,9 +140,9 @@ func (r Room) Best() Code {
 func (r Room) Cramps(c Code) bool { return r.hasShrunkFrom(c) || r.Racked && !r.Holds(c) && r.Parts(c) }
 
 // hasShrunkFrom reports whether some homes of a code's stripes must have left, and no others can take their place. Either the nodes are too few,
-// or the code was cut to survive a rack, which in a cluster this small only two copies now can.
+// or a drain is taking the homes by which they survive a rack, as in a cluster this small only two copies then can.
 func (r Room) hasShrunkFrom(c Code) bool {
-	return c.Width() > r.Nodes || r.Nodes < LeastNodes && r.Racked && !r.Parts(c) && !slices.Contains(codes, c)
+	return c.Width() > r.Nodes || r.Nodes < LeastNodes && r.Racked && !r.Parts(c) && c.Width() <= r.Undrained[c.M]
 }
 
 // CrampsAny reports whether that is so of any code that a recording may have.

@@ -175,7 +175,7 @@ func TestSmallRacksTakeNoParityFromACode(t *testing.T) {
 		{racks: []int{14, 3}, has: Code{9, 3}, want: Code{3, 3}, unasked: true},
 		{racks: []int{14, 2}, has: Code{2, 2}, want: Code{2, 3}, unasked: true},
 		{racks: []int{14, 5}, has: Code{2, 3}, want: Code{3, 3}, unasked: true},
-		{racks: []int{6, 1}, has: Code{2, 2}, unasked: true},
+		{racks: []int{6, 1}, has: Code{2, 2}, want: Code{2, 2}},
 	} {
 		room := inRacksOf(c.racks...)
 		if got := room.CodeFor(c.has); got != c.want || c.unasked != (room.Cramps(c.has) || room.Widens(c.has)) {

@@ -100,7 +100,7 @@ func (rw *Rewriter) FreeSparesNow(ctx context.Context) error {
 }
 
 // yieldSpare frees a spare for the sake of a rebuild of its stripes, which would otherwise wait for its room as it waits for them.
-// Stripes that could not lose another node keep it until some disk is short of room.
+// Stripes that could not lose another node keep it until some disk is short of room, and so do those that a rebuild has crowded into a rack.
 //
 // Invariant: each stripe that lacks a file has just been read from the devices, and has enough left to decode it.
 func (rw *Rewriter) yieldSpare(ctx context.Context, ref signal.Ref, crowded crowding) error {
@@ -108,7 +108,7 @@ func (rw *Rewriter) yieldSpare(ctx context.Context, ref signal.Ref, crowded crow
 	if err != nil || !v.HasSpare() {
 		return err
 	}
-	least, rebuilds := replica.LeastMargin, false
+	least, rebuilds, lacks := replica.LeastMargin, false, false
 	if crowded.Short > 0 {
 		least = 0
 	}
@@ -119,7 +119,7 @@ func (rw *Rewriter) yieldSpare(ctx context.Context, ref signal.Ref, crowded crow
 			var short []replica.Piece
 			for i, p := range chunk.Pieces {
 				if p.Margin(chunk.Found[i]) < v.Code().M {
-					short = append(short, chunk.Listed[i])
+					short, lacks = append(short, chunk.Listed[i]), true
 					rebuilds = rebuilds || p.Stripe != nil && slices.Max(chunk.Found[i]) >= replica.Stranded
 				}
 			}
@@ -134,10 +134,10 @@ func (rw *Rewriter) yieldSpare(ctx context.Context, ref signal.Ref, crowded crow
 		})
 		if err != nil {
 			return rw.env.RacedOr(ctx, v, err)
-		} else if !rebuilds { // a node is only away
+		} else if !rebuilds && (lacks || crowded.Short == 0) { // a node is only away, or a rack is crowded and there is still room
 			return refusal
 		}
 	}
-	slog.Warn("the old copies of a sealed recording give up their room, so that its stripes can be rebuilt", "signal", ref)
+	slog.Warn("the old copies of a sealed recording give up their room, though its stripes are not as safe as they were", "signal", ref)
 	return rw.versions.FreeSpare(ctx, v)
 }

@@ -3,11 +3,13 @@ package rewrite
 import (
 	"context"
 	"iter"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/monotonic"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/upkeep"
@@ -140,4 +142,31 @@ func (r *sealRoom) takenExcess(ctx context.Context) (int64, error) {
 	defer r.mu.Unlock()
 	r.excess, r.counted = stored, monotonic.Now()
 	return stored, nil
+}
+
+// allowsParting returns an error if the janitor is not to cut stripes only so that they survive a rack. A small rack takes far more than its share of those,
+// so that stops once its disks have half the room of the others. New recordings need the rest. Nothing stops it for a drain.
+func (r *sealRoom) allowsParting() error {
+	roster := r.versions.Files.Roster()
+	if !roster.HasRacks() || len(roster.Draining) > 0 || slices.ContainsFunc(roster.Nodes, func(n member.Node) bool { return n.State == member.Draining }) {
+		return nil
+	}
+	bySite, _ := roster.Unpromised()
+	racks, disks, free := placement.RacksOf(roster), map[string]int64{}, map[string]int64{}
+	largest := ""
+	var allFree int64
+	for _, site := range roster.Sites {
+		rack := racks[site.Node]
+		disks[rack]++
+		free[rack] += bySite[site]
+		allFree += bySite[site]
+		if disks[rack] > disks[largest] {
+			largest = rack
+		}
+	}
+	outside := int64(len(roster.Sites)) - disks[largest]
+	if outside > 0 && 2*(allFree-free[largest])/outside < free[largest]/disks[largest] {
+		return errs.Overloaded.Errorf("its stripes can't survive a rack until the nodes outside the largest have more room: add nodes there")
+	}
+	return nil
 }

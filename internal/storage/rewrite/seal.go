@@ -142,6 +142,11 @@ func (rw *Rewriter) recode(ctx context.Context, ref signal.Ref, written *atomic.
 					return err
 				}
 			}
+			if room := rw.versions.RoomForStripes(); recurs && !has.Partial && room.Cramps(has.Code) && has.Width() <= room.Nodes {
+				if err := rw.room.allowsParting(); err != nil {
+					return err
+				}
+			}
 			if release, err = rw.versions.AwaitSealing(ctx, ref.Name); err != nil {
 				return err
 			}

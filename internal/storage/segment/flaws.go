@@ -16,11 +16,13 @@ import (
 )
 
 // A drive may try a bad sector for many seconds before it gives up, and the page cache then fails a whole run of pages for it.
-// So after a file's first error it is read past the cache, by one reader at a time, and what failed is not asked for again.
+// So after a file's first error it is read past the cache, by one reader at a time, and what was slow to fail is not soon asked for again.
 
 const (
-	// flawsLast is how long a failure is believed, since it may have been a cable's.
+	// flawsLast is how long a file is read so.
 	flawsLast = 10 * time.Minute
+	// A failure may have been a cable's, so other readers believe it for only so many times as long as it took. A reread believes none.
+	beliefs = 16
 	// flawedFiles is how many files' failures a segment remembers.
 	flawedFiles = 1024
 )
@@ -44,7 +46,14 @@ type flaws struct {
 type flaw struct {
 	found time.Time
 	turn  ioLock // held for each read, and guards bad
-	bad   []Span
+	bad   []failure
+}
+
+// failure is a short read that failed.
+type failure struct {
+	Span
+	by    *waryFile
+	until time.Time
 }
 
 func newFlaws() *flaws {
@@ -80,7 +89,7 @@ func (f *flaws) forget(name Name) { f.files.Remove(name.First()) }
 func (s *Segment) turnWary(r *reader) bool {
 	if flaw := s.flaws.of(r.name); flaw != nil && r.wary == nil {
 		r.file.Bypass()
-		r.wary = &waryFile{File: r.file, flaw: flaw, answers: &s.flaws.answers, sectors: map[int64][]byte{}}
+		r.wary = &waryFile{File: r.file, flaw: flaw, answers: &s.flaws.answers, rereading: r.rereading, sectors: map[int64][]byte{}}
 		r.file = r.wary
 	}
 	return r.wary != nil
@@ -90,7 +99,8 @@ func (s *Segment) turnWary(r *reader) bool {
 type waryFile struct {
 	File
 	*flaw
-	answers *atomic.Int64
+	answers   *atomic.Int64
+	rereading bool
 	// sectors has those from which it has read checksums. Each would otherwise cost a seek for every page.
 	sectors map[int64][]byte
 }
@@ -99,7 +109,11 @@ type waryFile struct {
 func (f *waryFile) isLocated() bool {
 	f.turn.Lock()
 	defer f.turn.Unlock()
-	return len(f.bad) > 0
+	return slices.ContainsFunc(f.bad, f.believes)
+}
+
+func (f *waryFile) believes(bad failure) bool {
+	return bad.by == f || !f.rereading && monotonic.Now().Before(bad.until)
 }
 
 func (f *waryFile) ReadAt(p []byte, at int64) (int, error) {
@@ -122,14 +136,18 @@ func (f *waryFile) read(p []byte, at int64) (int, error) {
 	f.turn.Lock()
 	defer f.turn.Unlock()
 	wanted := Span{at, at + int64(len(p))}
-	if slices.ContainsFunc(f.bad, func(bad Span) bool { return bad.From < wanted.To && wanted.From < bad.To }) {
+	overlaps := func(bad failure) bool { return bad.From < wanted.To && wanted.From < bad.To }
+	if slices.ContainsFunc(f.bad, func(bad failure) bool { return overlaps(bad) && f.believes(bad) }) {
 		return 0, errUnreadable
 	}
+	began := monotonic.Now()
 	n, err := f.File.ReadAt(p, at)
-	if isDeviceError(err) {
+	if err == nil {
+		f.bad = slices.DeleteFunc(f.bad, overlaps)
+	} else if isDeviceError(err) {
 		f.answers.Add(1)
 		if len(p) <= PageSize {
-			f.bad = append(f.bad, wanted)
+			f.bad = append(f.bad, failure{wanted, f, monotonic.Now().Add(beliefs * time.Since(began))})
 		}
 	}
 	return n, err

@@ -3,6 +3,7 @@ package segment_test
 import (
 	"bytes"
 	"errors"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -136,4 +137,35 @@ func TestAFileThatIsRemovedWhileItsDiskIsAwayIsListedWhenThatReturns(t *testing.
 			t.Errorf("the disk lists %v: %v", s.Files(name.Owner), err)
 		}
 	})
+}
+
+func TestReadErrorsThatHavePassedCondemnNoFile(t *testing.T) {
+	for _, retry := range []time.Duration{0, 5 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			disk, name, data := segmenttest.NewDisk(), segment.Name{Owner: 1, Serial: 1}, noise(8*segment.PageSize)
+			s := open(disk)
+			if err := write(t, s, name, data); err != nil {
+				t.Fatal(err)
+			}
+			disk.Intercept(func(op string) error {
+				if op != "read" {
+					return nil
+				}
+				time.Sleep(retry)
+				return syscall.EIO
+			})
+			if readAll(t, s, name, data) == nil {
+				t.Fatal("it was read from a failing disk")
+			}
+			disk.Intercept(nil)
+			if retry > 0 { // only a reread asks again at once for what was slow to fail
+				if err := s.Reread(t.Context(), segment.Job, name, int64(len(data)), io.Discard); err != nil {
+					t.Error(err)
+				}
+			}
+			if err := readAll(t, s, name, data); err != nil {
+				t.Error(err)
+			}
+		})
+	}
 }

@@ -268,3 +268,52 @@ func TestASpareGivesWayToARebuildOnlyIfItsStripesCanBeDecoded(t *testing.T) {
 		})
 	}
 }
+
+func TestTheSpareOfStripesThatARebuildHasCrowdedGivesWayOnFullDisks(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		c, src := sealedInRacks(t, "aaabbbcc", false)
+		var full atomic.Bool
+		c.open = func(id int) segment.Disk {
+			return cramped{Disk: c.disks[id], holds: func() int64 { return map[bool]int64{false: 40 << 20, true: -1}[full.Load()] }}
+		}
+		for node := range c.stores {
+			c.boot(node)
+		}
+		c.run().awaitAudits()
+		c.stopUntilLost(7)
+		c.eventually(func() error { return errors.Join(second(c.safe(7)), c.survives("x", 2), c.countsAsProven(false)) })
+		full.Store(true)
+		c.soon(func() error { return errIf(c.record("x").HasSpare()) })
+		c.must(c.reads("x", src))
+	})
+}
+
+func TestOldStripesLeaveTheLastRoomOfASmallRackToNewRecordings(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		c := drainedInRacks(t, "aaaaaaaabb", 8, 9)
+		c.ingestSmall("x", 8, api.Distribution{})
+		c.must(c.sealing("x", true)(c.ctx))
+		var room atomic.Int64
+		room.Store(8 << 20)
+		c.open = func(id int) segment.Disk {
+			if id/perNode < 8 {
+				return cramped{Disk: c.disks[id], holds: func() int64 { return 40 << 20 }}
+			}
+			return cramped{Disk: c.disks[id], holds: room.Load}
+		}
+		for node := range c.stores {
+			c.boot(node)
+		}
+		c.undrain(8, 9)
+		for range 2 { // so that each node has heard the others
+			c.watchDisks()
+			time.Sleep(testPace)
+		}
+		c.ingestSmall("y", 2, api.Distribution{})
+		c.run().soon(func() error { return c.isSealed("y", placement.Code{K: 2, M: 2}, true) })
+		time.Sleep(upkeep.RetryPaces * testPace)
+		c.must(errors.Join(c.isSealed("x", narrow, false), c.waiting(1)))
+		room.Store(40 << 20)
+		c.soon(func() error { return errIf(c.record("x").Code() == narrow) })
+	})
+}
