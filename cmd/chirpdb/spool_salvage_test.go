@@ -7,7 +7,6 @@ import (
 	"errors"
 	"net/http"
 	"net/http/httptest"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
@@ -24,12 +23,7 @@ func (r recorder) killedOnceOpen(data []byte, args ...string) {
 	p.pipe.Close()
 	stalled()
 	r.awaitSpooled(len(data))
-	r.eventually(func() error { // a disk that is slow is not waited for
-		if record, _ := os.ReadFile(filepath.Join(r.spool(), "record.json")); !bytes.Contains(record, []byte(`"ref"`)) {
-			return errors.New("the spool does not know its version")
-		}
-		return nil
-	})
+	r.awaitRecord(`"ref"`)
 	p.kill(syscall.SIGKILL, "")
 }
 

@@ -115,6 +115,17 @@ func (r recorder) awaitSpooled(end int) (parts int) {
 	return parts
 }
 
+// awaitRecord waits until the oldest spool's record has some key, since a command does not wait for a disk that is slow.
+func (r recorder) awaitRecord(key string) {
+	r.eventually(func() error {
+		record, err := os.ReadFile(filepath.Join(r.spool(), "record.json"))
+		if err == nil && !bytes.Contains(record, []byte(key)) {
+			err = errors.New("the record lacks " + key)
+		}
+		return err
+	})
+}
+
 func (r recorder) wantStored(ref string, version int64) client.SignalInfo {
 	r.t.Helper()
 	info, err := r.admin.Info(r.t.Context(), ref)
@@ -244,6 +255,7 @@ func TestASpool(t *testing.T) {
 		}
 		stalled()
 		r.awaitSpooled(len(r.scan))
+		r.awaitRecord(map[string]string{"/v1/ingest/batch": `"ref"`, "/v1/ingest/close": `"samples"`}[path])
 		p.kill(syscall.SIGKILL, "")
 	}
 	for _, path := range []string{"/v1/ingest", "/v1/ingest/batch", "/v1/ingest/close"} {

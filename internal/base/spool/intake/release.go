@@ -55,9 +55,17 @@ func (s *Spool) Save(record []byte) {
 		s.record, s.asked = record, s.asked+1
 		asked = s.asked
 	})
-	if !s.awaitFor(context.Background(), patience, func() bool { return s.tried >= asked || s.slow || s.trouble != nil }) {
-		s.update(func() { s.slow = true })
+	// A sync may take far longer than a write, and waiting for it costs the recorder nothing until the spool is full.
+	const mostWaits = 15
+	for range mostWaits {
+		if s.awaitFor(context.Background(), patience, func() bool { return s.tried >= asked || s.slow || s.trouble != nil }) {
+			return
+		}
+		if s.Status().Full {
+			break
+		}
 	}
+	s.update(func() { s.slow = s.tried < asked })
 }
 
 // LeaveOut says that some bytes won't be saved elsewhere. They are set aside before any later record is saved.
