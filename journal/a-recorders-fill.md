@@ -34,11 +34,12 @@ A second model tester attacked it within the hour.
 | "Off" went by the first 131,072 samples. A late start beside a dead polarisation blanked the whole fold, and a late link's fill stayed for the whole scan. | A second stage adds up a census of each stream over all its time, and judges by that. |
 | A channel with a deviation of 0.2 steps has runs of 128 zeros. Dropping them raised its level 14 times. | Zeros count only if under four fifths of the values between the runs are zero. |
 | A slow tone in 1 or 2 bits holds a level. | Levels count only if the runs don't come in opposite signs. |
+| A packet of 8 KiB in 64 channels has only 64 values of each stream. | The lowest value needs 32, unless the stream often clips. The watch still tries one in 128, but at other times in each channel. |
 | Floats of 128 transformed to zeros. The rule was meant for joins, which in fact read as 16 bits, so their fill stayed. | Another coding's lowest value counts in floats and in 16 bits, but only among noise. That also serves 32-bit VDIF, and copies that were stored as floats. |
 
 ## Left
 
-- A packet that is spread over so many channels that each has under 64 values of it is not found. In 2 bits it raises those few samples about fourfold, and not 155,000-fold.
+- A packet that is spread over so many channels that each has under 64 values of it in 2 bits, or 32 in offset binary, is not found. It raises those few samples about fourfold in 2 bits, and a hundredfold in 8.
 - Zeros in floats still dim a fold, as in a copy of an 8-bit recording that was stored as floats. `TestZerosAmongFloatsDoNotDimAFold` is expected to fail. Counting them would change users' padded arrays, and refuse their complex responses.
 - A noiseless signal that is switched to exact zeros can't be told from fill.
 - Plots and SQL weigh fill by the zeros that they have read, so a plot of a part of a channel is dimmed there.

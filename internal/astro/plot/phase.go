@@ -32,14 +32,21 @@ func (s Signal) measure(bands cells, seconds float64) (p foldedPulse, even []flo
 	rough, _ := aboveBaselines(bands, 0, len(bands.power[0]))
 	first, count := findPulse(rough, 0).away()
 	even, baselines := aboveBaselines(bands, first, count)
-	p = findPulse(even, s.leastSigma(bands, seconds, first, count))
-	if p.snr > 0 { // one that noise could give is lowered to what it is worth, given the error of the level and the tail of a sum of powers
-		first, count = p.away()
-		widened := math.Sqrt(1 + float64(p.count)/float64(len(known(turned(even, first, count)))))
-		baseline := mean(turned(baselines, p.first, p.count)) * math.Sqrt(float64(p.count)) / p.off.sigma
-		if worth := gaussianSNR(p.snr/widened, baseline); worth < significant {
-			p.snr = min(p.snr, worth)
-		}
+	least, measured := s.leastSigma(bands, seconds, first, count)
+	p = findPulse(even, least)
+	if !(p.snr > 0) {
+		return p, even
+	}
+	// One that noise could give is lowered to what it is worth, given the errors of the level and the deviation, and the tail of a sum of powers.
+	first, count = p.away()
+	away := len(known(turned(even, first, count)))
+	worth := p.snr / math.Sqrt(1+float64(p.count)/float64(away))
+	baseline := mean(turned(baselines, p.first, p.count)) * math.Sqrt(float64(p.count)) / p.off.sigma
+	if !measured { // whatever it has lost, noise has a deviation of at most 1 in this unit
+		worth = min(worth, max(studentsSNR(worth, away), worth*p.off.sigma))
+	}
+	if chance := gaussianSNR(worth, baseline); chance < significant {
+		p.snr = min(p.snr, chance)
 	}
 	return p, even
 }

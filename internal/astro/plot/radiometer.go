@@ -4,18 +4,26 @@ import (
 	"math"
 
 	"gonum.org/v1/gonum/floats"
+	"gonum.org/v1/gonum/stat/distuv"
 )
 
 // A few bins can lie close together by chance, and then make noise look like a pulse. So a profile's
 // deviation is taken to be no less than what is known of it from elsewhere.
 
 // leastSigma returns that bound, in the unit of aboveBaselines, given some bins that are away from the pulse. Many need none.
-func (s Signal) leastSigma(bands cells, seconds float64, first, count int) float64 {
+// It also reports whether the deviation is then well known, and not only bounded.
+func (s Signal) leastSigma(bands cells, seconds float64, first, count int) (sigma float64, measured bool) {
 	const plenty = 128
 	if count >= plenty {
-		return 0
+		return 0, true
 	}
-	return max(s.radiometerSigma(bands, seconds), sigmaOfBands(bands, first, count))
+	sigma = sigmaOfBands(bands, first, count)
+	return max(s.radiometerSigma(bands, seconds), sigma), sigma > 0
+}
+
+// studentsSNR returns the deviations of Gaussian noise that are as unlikely as some of a deviation that was measured in so many values.
+func studentsSNR(snr float64, values int) float64 {
+	return -distuv.UnitNormal.Quantile(distuv.StudentsT{Sigma: 1, Nu: float64(max(1, values-1))}.Survival(snr))
 }
 
 // radiometerSigma returns the deviation of pure noise, if it has two polarisations and the fullest band has lost nothing.

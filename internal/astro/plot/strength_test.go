@@ -38,10 +38,12 @@ func TestAProfilesStrengthTakesEverySubintegration(t *testing.T) {
 // Each value is the mean of some powers of noise in one polarisation, and a pulse may add to the first bin.
 func TestNoiseHasNoPulseHoweverFewItsBinsOrSpectra(t *testing.T) {
 	random := rand.New(rand.NewPCG(3, 4))
-	for _, c := range []struct{ bins, channels, spectra int }{{4, 64, 100}, {8, 64, 100}, {32, 16, 100}, {8, 1, 1000}, {16, 1, 1000}, {256, 1, 1}} {
+	for _, c := range []struct{ bins, channels, spectra, lost int }{
+		{4, 64, 100, 0}, {8, 64, 100, 0}, {32, 16, 100, 0}, {8, 1, 1000, 0}, {16, 1, 1000, 0}, {256, 1, 1, 0}, {8, 1, 1000, 15_000},
+	} {
 		m := signal.Meta{
 			Kind: signal.Profile, Coding: signal.Float32, Samples: int64(c.bins), Bins: c.bins, NChan: c.channels, NPol: 1,
-			FreqMHz: 1400, BWMHz: float64(c.channels), Rate: 1e6 / float64(c.spectra),
+			FreqMHz: 1400, BWMHz: float64(c.channels), Rate: 1e6 / float64(c.spectra+c.lost),
 		}
 		powers := distuv.Gamma{Alpha: float64(c.spectra), Beta: float64(c.spectra), Src: random}
 		measure := func(snr float64) Strength {
@@ -52,7 +54,8 @@ func TestNoiseHasNoPulseHoweverFewItsBinsOrSpectra(t *testing.T) {
 					values[i] += snr / math.Sqrt(float64(c.channels*c.spectra))
 				}
 			}
-			got, err := StrengthOf(t.Context(), formula(m, func(stream int, i int64) complex128 { return complex(values[stream*c.bins+int(i)], 0) }))
+			got, err := StrengthOf(t.Context(), weighed(formula(m, func(stream int, i int64) complex128 { return complex(values[stream*c.bins+int(i)], 0) }),
+				func(int, int64) float64 { return float64(c.spectra) }))
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -63,7 +66,7 @@ func TestNoiseHasNoPulseHoweverFewItsBinsOrSpectra(t *testing.T) {
 				t.Fatalf("%+v: noise gave %+v", c, got)
 			}
 		}
-		if got := measure(50); !got.Seen || got.SNR < 25 || got.SNR > 75 {
+		if got := measure(50); !got.Seen || got.SNR < 25 || got.SNR > 75 && c.lost == 0 {
 			t.Errorf("%+v: a pulse of S/N 50 gave %+v", c, got)
 		}
 	}

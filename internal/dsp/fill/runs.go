@@ -30,26 +30,46 @@ func (r run) gap() signal.Gap {
 	return signal.Gap{Stream: int(r.stream), Streams: 1, From: r.from, To: r.to}
 }
 
+// finder seeks runs among samples in a plain coding.
+type finder struct {
+	rule   recipe.FillRule
+	coding signal.Coding
+	// A run that touches an end of a box needs only one part in endParts of its length.
+	endParts int
+	// hurried says that short runs are sought at other times in each channel, so that only those are sure to be found which four channels share.
+	hurried bool
+}
+
+// atEnd returns the fewest values in a run that touches an end.
+func (f finder) atEnd(kind recipe.FillKind) int { return max(1, f.rule.LeastOf(kind)/f.endParts) }
+
 // find returns the runs in a box that has no stride, in order of stream and time. They include any zeros of stored gaps.
-// One that touches an end of the box needs only so many values.
-func find(samples []byte, box signal.Box, coding signal.Coding, rule recipe.FillRule, atEnd int) (runs []run) {
-	size := coding.Bytes(box.Len())
+func (f finder) find(samples []byte, box signal.Box) (runs []run) {
+	size := f.coding.Bytes(box.Len())
 	for i := range int64(box.Streams) {
 		row, start := samples[i*size:][:size], run{stream: int64(box.Stream) + i, from: box.From}
-		if coding.Bits == 8 {
-			runs = appendRuns(runs, start, signal.As[int8](row), int(coding.Values()), rule, atEnd)
+		if f.coding.Bits == 8 {
+			runs = appendRuns(runs, f, start, signal.As[int8](row))
 		} else {
-			runs = appendRuns(runs, start, signal.As[float32](row), int(coding.Values()), rule, atEnd)
+			runs = appendRuns(runs, f, start, signal.As[float32](row))
 		}
 	}
 	return runs
 }
 
-// appendRuns adds those among one stream's values, of which a sample has so many. start has the stream and the first sample.
-func appendRuns[T int8 | float32](runs []run, start run, values []T, each int, rule recipe.FillRule, atEnd int) []run {
-	// No run that is long enough lies between two of the values that are tried.
+// appendRuns adds those among one stream's values. start has the stream and the first sample.
+func appendRuns[T int8 | float32](runs []run, f finder, start run, values []T) []run {
+	// It tries both ends, and the values on a grid whose steps are a power of two. No run that it must find lies between two of those.
+	each, step := int(f.coding.Values()), f.rule.LeastOf(recipe.LowestFill)
+	if f.hurried || f.rule.Lowest == 0 {
+		step = f.rule.Least
+	}
+	origin := int(start.from)*each + int(start.stream)/2*recipe.ShortestFill
 	for at, n := 0, len(values); at < n; {
-		next, kind := max(at+1, min(at+rule.Least, n-1)), rule.KindOf(float32(values[at]))
+		if (origin+at)&(step-1) == 0 {
+			at = skipNoise(values, at, step)
+		}
+		next, kind := max(at+1, min(at+step-(origin+at)&(step-1), n-1)), f.rule.KindOf(float32(values[at]))
 		for sign := float32(1); kind != recipe.NoFill && sign >= -1; sign -= 2 {
 			from, to := at, at+1
 			for from > 0 && float32(values[from-1]) == sign*float32(values[from]) {
@@ -59,7 +79,7 @@ func appendRuns[T int8 | float32](runs []run, start run, values []T, each int, r
 				to++
 			}
 			first, end := (from+each-1)/each, to/each
-			if length := (end - first) * each; length < rule.Least && (length < atEnd || from > 0 && to < n) {
+			if length := (end - first) * each; length < f.rule.LeastOf(kind) && (length < f.atEnd(kind) || from > 0 && to < n) {
 				continue
 			}
 			found := run{stream: start.stream, from: start.from + int64(first), to: start.from + int64(end), kind: kind}
@@ -76,8 +96,19 @@ func appendRuns[T int8 | float32](runs []run, start run, values []T, each int, r
 	return runs
 }
 
-// outside returns the parts of some runs, which are in order of stream and time, that are in no gap and have at least so many samples.
-func outside(runs []run, gaps []signal.Gap, least int64) (rest []run) {
+// skipNoise passes, in steps, over the values that can be in no run. It stops near either end. Every task of a clean recording spends its watch here.
+func skipNoise[T int8 | float32](values []T, at, step int) int {
+	for ; at >= 2 && at+step+2 < len(values); at += step {
+		// A run that has this value has one of these too, and repeats every other value.
+		if v := values[at]; v == values[at-2] || v == values[at+2] {
+			break
+		}
+	}
+	return at
+}
+
+// outside returns the parts of some runs, which are in order of stream and time, that are in no gap and would be long enough at an end.
+func (f finder) outside(runs []run, gaps []signal.Gap) (rest []run) {
 	var own []span
 	for i, r := range runs {
 		if i == 0 || r.stream != runs[i-1].stream {
@@ -87,7 +118,7 @@ func outside(runs []run, gaps []signal.Gap, least int64) (rest []run) {
 		for _, g := range append(slices.Clip(met), span{From: r.to, To: r.to}) {
 			part := r
 			part.to, r.from = g.From, g.To
-			if part.to-part.from >= least {
+			if (part.to-part.from)*f.coding.Values() >= int64(f.atEnd(r.kind)) {
 				rest = append(rest, part)
 			}
 		}
@@ -117,17 +148,14 @@ func count(all []recipe.FillCensus, samples []byte, box signal.Box, own span, co
 			}
 			var value [1]float32
 			coding.Decode(value[:], samples, (int64(i)*box.Len()-box.From)*each+at)
-			c.Live++
-			if rule.KindOf(value[0]) == recipe.DoubtfulFill {
-				c.Alike++
-			}
+			c.Count(rule, value[0])
 		}
 	}
 }
 
 // findAlone returns the fill of a box, as far as its own samples can judge. A stream that has nothing else is taken to be lost throughout.
-func findAlone(samples []byte, box signal.Box, coding signal.Coding, rule recipe.FillRule, atEnd int) (gaps []signal.Gap) {
-	runs := find(samples, box, coding, rule, atEnd)
+func (f finder) findAlone(samples []byte, box signal.Box) (gaps []signal.Gap) {
+	runs, coding, rule := f.find(samples, box), f.coding, f.rule
 	if len(runs) == 0 {
 		return nil
 	}
@@ -155,23 +183,25 @@ func timesOf(gaps []signal.Gap, stream int) (times []span) {
 // Suspect reports whether a box of a stored signal may have any fill, given its samples. It can be wrong by chance, but a run
 // that is cut between two boxes has half of itself in one, so a job that reads some fill always suspects it. The gaps may be nil.
 func Suspect(ctx context.Context, rule recipe.FillRule, coding signal.Coding, gaps signal.GapReader, box signal.Box, samples []byte) (bool, error) {
-	each, atEnd := int(coding.Values()), rule.Least/2
-	if box.Stride != 0 { // each of its runs has two ends
-		rule.Least = min(atEnd, max(rule.Least/4, int(box.Run)*each))
-		atEnd = rule.Least
+	f := finder{rule: rule, coding: coding, endParts: 2, hurried: true}
+	// The samples of a stripe are counted as if they had nothing between them. Each of its runs has two ends.
+	counted := signal.Box{Stream: box.Stream, Streams: box.Streams, From: box.From, To: box.From + box.Len()}
+	if box.Stride != 0 {
+		f.rule.Least /= 2
+		if box.Run*coding.Values() < int64(f.rule.Least) {
+			f.rule.Least /= 2
+		}
+		f.endParts, f.hurried = 1, false
 	}
-	// The samples of a stripe are counted as if they had nothing between them.
-	runs := find(samples, signal.Box{Stream: box.Stream, Streams: box.Streams, To: box.Len()}, coding, rule, atEnd)
+	runs := f.find(samples, counted)
 	if len(runs) == 0 || gaps == nil {
 		return len(runs) > 0, nil
 	}
 	known, err := gaps(ctx, signal.Box{Stream: box.Stream, Streams: box.Streams, From: box.From, To: box.To})
-	counted := make([]signal.Gap, len(known))
 	for i, g := range known {
-		g.From, g.To = box.Index(g.From), box.Index(g.To)
-		counted[i] = g
+		known[i].From, known[i].To = box.From+box.Index(g.From), box.From+box.Index(g.To)
 	}
-	return len(outside(runs, counted, int64(atEnd/each))) > 0, err
+	return len(f.outside(runs, known)) > 0, err
 }
 
 // Reader fills dst with a box of a signal, in its plain coding.
@@ -185,7 +215,7 @@ func Cleared(read Reader, m signal.Meta) Reader {
 	}
 	return func(ctx context.Context, box signal.Box, dst []byte) error {
 		if !rule.Any && box.Stride == 0 { // few boxes have such a value at an end, and the rest need no margins
-			if err := read(ctx, box, dst); err != nil || len(find(dst, box, coding, rule, 1)) == 0 {
+			if err := read(ctx, box, dst); err != nil || len(finder{rule: rule, coding: coding, endParts: rule.Least}.find(dst, box)) == 0 {
 				return err
 			}
 		}
@@ -195,7 +225,7 @@ func Cleared(read Reader, m signal.Meta) Reader {
 		if err := read(ctx, wide, rows.Bytes); err != nil {
 			return err
 		}
-		for _, g := range findAlone(rows.Bytes, wide, coding, rule, rule.Least) {
+		for _, g := range (finder{rule: rule, coding: coding, endParts: 1}).findAlone(rows.Bytes, wide) {
 			g.Clear(rows.Bytes, wide, coding.Bytes(1))
 		}
 		signal.Copy(dst, box, rows.Bytes, wide, coding.Bytes(1))
@@ -216,5 +246,5 @@ func Zeros(m signal.Meta, box signal.Box, samples []byte) []signal.Gap {
 		return nil
 	}
 	quiet := recipe.FillRule{Least: rule.Least, Quiet: true, Near: rule.Near}
-	return findAlone(samples, box, m.Coding.Plain(), quiet, rule.Least/2)
+	return finder{rule: quiet, coding: m.Coding.Plain(), endParts: 2}.findAlone(samples, box)
 }

@@ -25,7 +25,7 @@ func noiseWithRun(samples, from, to int64, value int8) flowtest.Signal {
 
 func TestFillIsSuspectedAndClearedWhereverABoxCutsIt(t *testing.T) {
 	const samples, from = 1000, 400
-	for length, isFill := range map[int64]bool{31: false, 64: true, 300: true} {
+	for length, isFill := range map[int64]bool{7: false, 64: true, 300: true} {
 		s := noiseWithRun(samples, from, from+length, -128)
 		want := s.Data
 		if isFill {
@@ -74,5 +74,20 @@ func BenchmarkSuspect(b *testing.B) {
 	b.SetBytes(int64(len(values)))
 	for b.Loop() {
 		_, _ = Suspect(b.Context(), recipe.FillRuleOf(m), m.Coding, nil, m.Range(0, m.Samples), signal.As[byte](values))
+	}
+}
+
+func TestAShortRunThatManyChannelsShareIsSuspected(t *testing.T) {
+	const samples, length = 300, recipe.ShortestFill / 2
+	for from := int64(20); from < 120; from++ {
+		s, suspected := noiseWithRun(samples, from, from+length, -128), false
+		for stream := 0; stream < 8; stream += 2 {
+			box := signal.Box{Stream: stream, Streams: 1, From: int64(stream), To: samples}
+			suspect, _ := Suspect(t.Context(), recipe.FillRuleOf(s.Meta), s.Meta.Coding, nil, box, s.Data[2*box.From:])
+			suspected = suspected || suspect
+		}
+		if !suspected {
+			t.Errorf("a run from sample %d was missed", from)
+		}
 	}
 }

@@ -85,6 +85,7 @@ func (p *program) survey(ctx context.Context, t flow.Task, env flow.Env) error {
 	if err != nil {
 		return err
 	}
+	whole := finder{rule: p.rule, coding: coding, endParts: 1}
 	var found []run
 	census, tallies := make([]recipe.FillCensus, share.Streams), make([]tally, share.Streams)
 	for from := share.From; from < share.To; from += p.row {
@@ -94,7 +95,7 @@ func (p *program) survey(ctx context.Context, t flow.Task, env flow.Env) error {
 		if err := env.Read(ctx, flow.Read{Box: wide}, samples); err != nil {
 			return err
 		}
-		runs := outside(find(samples, wide, coding, p.rule, p.rule.Least), known, int64(p.rule.Least)/coding.Values())
+		runs := whole.outside(whole.find(samples, wide), known)
 		count(census, samples, wide, span{From: own.From, To: own.To}, coding, p.rule, runs, known)
 		for _, r := range runs {
 			r.from, r.to = max(r.from, own.From), min(r.to, own.To)
@@ -143,7 +144,7 @@ func (p *program) judge(ctx context.Context, t flow.Task, env flow.Env) (flow.Pr
 }
 
 func (t *tally) add(more *tally) {
-	t.Live, t.Alike = t.Live+more.Live, t.Alike+more.Alike
+	t.Live, t.Alike, t.Clipped = t.Live+more.Live, t.Alike+more.Alike, t.Clipped+more.Clipped
 	for i := range t.Signs {
 		t.Signs[i] += more.Signs[i]
 	}

@@ -108,6 +108,9 @@ func TestNoiseWithFillFoldsAsItDoesWithout(t *testing.T) {
 				for turn := int64(0); turn < samples/8192; turn += 2 { // half of the turns lose the same phases
 					for pol := range c.pols {
 						fill(pol, turn*8192+1001, turn*8192+5100, c.value)
+						if c.value == -128 {
+							fill(pol, turn*8192+7001, turn*8192+7017, c.value)
+						}
 					}
 				}
 				for bin, power := range foldWithFill(t, m, c.args, input) {
@@ -183,6 +186,7 @@ func TestRunsThatTheSamplesGiveByThemselvesAreNoFill(t *testing.T) {
 	}{
 		"a weak channel":         {8, func(int64) float64 { return math.Round(0.19 * random.NormFloat64()) }},
 		"a slow tone":            {2, func(i int64) float64 { return math.Copysign(3.316505, math.Sin(float64(i)/300)) }},
+		"a tone that clips":      {8, func(i int64) float64 { return math.Round(max(-128, min(400*math.Sin(float64(i)/300), 127))) }},
 		"a constant":             {32, func(int64) float64 { return -128 }},
 		"quiet unsigned samples": {32, func(int64) float64 { return math.Round(128 + 0.2*random.NormFloat64()) }},
 	} {

@@ -19,8 +19,8 @@ import (
 type FillRule struct {
 	// Least is the fewest values in a run, counting real and imaginary parts apart.
 	Least int
-	// Lowest is the size of the value of a zero byte in offset binary, or 0.
-	Lowest float32
+	// Lowest is the size of the value of a zero byte in offset binary, or 0. Highest is then the value at the other end.
+	Lowest, Highest float32
 	// Widened says that the samples may once have had fewer bits, and so another lowest value.
 	Widened bool
 	// Quiet says that 0 may be, and so may Near, which is the size of a zero byte in two's complement.
@@ -41,10 +41,11 @@ func FillRuleOf(m signal.Meta) FillRule {
 	case c.Bits <= 2:
 		return FillRule{Least: 128 / c.Bits, Any: true}
 	case c.Levels == nil: // a join of mixed sidebands reads 8 bits as 16
-		return FillRule{Least: 128, Lowest: float32(int(1) << (c.Bits - 1)), Quiet: true, Widened: c.Bits == 16}
+		lowest := float32(int(1) << (c.Bits - 1))
+		return FillRule{Least: 128, Lowest: lowest, Highest: lowest - 1, Quiet: true, Widened: c.Bits == 16}
 	}
 	least := slices.MinFunc(c.Levels, func(a, b float32) int { return cmp.Compare(a*a, b*b) })
-	return FillRule{Least: 128, Lowest: -slices.Min(c.Levels), Quiet: true, Near: max(least, -least)}
+	return FillRule{Least: 128, Lowest: -slices.Min(c.Levels), Highest: slices.Max(c.Levels), Quiet: true, Near: max(least, -least)}
 }
 
 // Loud returns the rule without the fill that adds no power.
@@ -53,19 +54,30 @@ func (f FillRule) Loud() FillRule {
 	return f
 }
 
-// FillKind says how sure a run of some value is to be fill.
+// FillKind says what else could make a run of some value.
 type FillKind int64
 
 // The kinds.
 const (
 	NoFill FillKind = iota
-	// SureFill is the coding's lowest value.
-	SureFill
+	// LowestFill is the coding's lowest value, which a sampler that clips can hold too.
+	LowestFill
 	// LevelFill is a level of 1 or 2 bits, which a slow tone can hold too.
 	LevelFill
 	// DoubtfulFill is zero, or another coding's lowest value. It is fill only among noise.
 	DoubtfulFill
 )
+
+// ShortestFill is the fewest values in a run of LowestFill. A packet of many channels has few of each, and even saturated noise gives so many once in 4e9.
+const ShortestFill = 32
+
+// LeastOf returns the fewest values in a run of some kind.
+func (f FillRule) LeastOf(kind FillKind) int {
+	if kind == LowestFill {
+		return min(f.Least, ShortestFill)
+	}
+	return f.Least
+}
 
 // KindOf returns that of a long run of some value.
 func (f FillRule) KindOf(v float32) FillKind {
@@ -77,7 +89,7 @@ func (f FillRule) KindOf(v float32) FillKind {
 	case f.Any:
 		return LevelFill
 	case size == f.Lowest:
-		return SureFill
+		return LowestFill
 	}
 	return NoFill
 }
@@ -94,21 +106,34 @@ const FillStride = 61
 type FillCensus struct {
 	// Live counts one in FillStride of the values outside runs and gaps, and Alike those of them that could be in a run of DoubtfulFill.
 	Live, Alike int64
+	// Clipped counts those that have the highest value.
+	Clipped int64
 	// Signs counts the samples in runs of LevelFill. Bit 0 of its index is set if their even values are positive, and bit 1 if their odd ones are.
 	Signs [4]int64
 }
 
+// Count takes in a live value.
+func (c *FillCensus) Count(f FillRule, v float32) {
+	c.Live++
+	if f.KindOf(v) == DoubtfulFill {
+		c.Alike++
+	}
+	if f.Highest > 0 && v >= f.Highest {
+		c.Clipped++
+	}
+}
+
 // Trusts reports whether the stream's runs of some kind are fill. A weak channel is mostly zeros
-// between its runs too, and a tone holds each level as long as its opposite.
+// between its runs too, and a tone holds each level, or clips, as long in the opposite sign.
 func (c FillCensus) Trusts(kind FillKind) bool {
-	const leastLive, mostAlike, mostOpposed = 16, 0.8, 1.0 / 8
+	const leastLive, mostAlike, mostOpposed, mostClipped = 16, 0.8, 1.0 / 8, 0.05
 	switch s := c.Signs; kind {
 	case DoubtfulFill:
 		return c.Live >= leastLive && float64(c.Alike) < mostAlike*float64(c.Live)
 	case LevelFill:
 		return float64(min(s[0], s[3])+min(s[1], s[2])) <= mostOpposed*float64(s[0]+s[1]+s[2]+s[3])
 	default:
-		return kind == SureFill
+		return kind == LowestFill && float64(c.Clipped) <= mostClipped*float64(c.Live)
 	}
 }
 

@@ -84,7 +84,7 @@ func fillOf(ctx context.Context, r *recipe.Recipe, input Reader, stream int) (fi
 	byKind, runs := map[recipe.FillKind][]stretch{}, []repetition{{sign: 1}, {sign: -1}}
 	end := func(run repetition) {
 		whole, kind := stretch{(run.from + each - 1) / each, run.to / each}, rule.KindOf(run.last)
-		if (whole.to-whole.from)*each < int64(rule.Least) || kind == recipe.NoFill {
+		if (whole.to-whole.from)*each < int64(rule.LeastOf(kind)) || kind == recipe.NoFill {
 			return
 		}
 		byKind[kind] = append(byKind[kind], whole)
@@ -113,12 +113,8 @@ func fillOf(ctx context.Context, r *recipe.Recipe, input Reader, stream int) (fi
 	end(runs[1])
 	all := union(slices.Concat(slices.Collect(maps.Values(byKind))...))
 	err = eachValue(ctx, r, input, stream, func(number int64, v float32) {
-		if number%recipe.FillStride != 0 || holds(all, number/each) {
-			return
-		}
-		census.Live++
-		if rule.KindOf(v) == recipe.DoubtfulFill {
-			census.Alike++
+		if number%recipe.FillStride == 0 && !holds(all, number/each) {
+			census.Count(rule, v)
 		}
 	})
 	for kind, some := range byKind {
