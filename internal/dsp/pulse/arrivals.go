@@ -1,6 +1,7 @@
 package pulse
 
 import (
+	"cmp"
 	"math"
 	"math/bits"
 	"slices"
@@ -12,6 +13,7 @@ import (
 // hides that each is undispersed. So a candidate's time of arrival is measured in each part of the band that it lights, and those times are cut
 // into runs. The runs of a pulse slope, even if it drifts down the band in several components. Those of impulses are level, and make a stair.
 // A stair is rejected. Where trains or other stairs are known, so is every candidate that does not clearly slope.
+// A faint stair shows only in the sum of its recurrences, so a candidate is judged by that sum too (recurrences.go).
 
 const (
 	// The band is cut into up to mostArrivals parts, of the size that gives most of them litDeviations. Under leastArrivals tell nothing.
@@ -46,26 +48,27 @@ const (
 // arrival is a candidate's time in one part of the band, and the inverse of its variance. The delay is the part's mean.
 type arrival struct{ delay, time, weight float64 }
 
-// litParts returns the first channels of the parts of some size in which a candidate's sums have litDeviations.
-func (j *judge) litParts(h Hit, sums []int32, size int) (firsts []int) {
+// litParts returns the first channels of the parts of some size in which the sums of so many recurrences of a candidate have litDeviations.
+func (j *judge) litParts(h Hit, sums []int32, recurrences, size int) (firsts []int) {
 	for first := 0; first+size <= len(sums); first += size {
-		var all int32
+		var all int64
 		for _, sum := range sums[first : first+size] {
-			all += sum
+			all += int64(sum)
 		}
-		if float64(all) > litDeviations*j.deviation(size, int(h.Width)) {
+		if float64(all) > litDeviations*j.deviation(recurrences*size, int(h.Width)) {
 			firsts = append(firsts, first)
 		}
 	}
 	return firsts
 }
 
-// arrivals also returns a bit for each strip that has the middle of a part which is lit.
-func (j *judge) arrivals(h Hit, sums []int32) (all []arrival, strips uint16) {
+// arrivals returns those of the sum of a candidate's tracks at some shifts, given that sum in each channel.
+// It also returns a bit for each strip that has the middle of a part which is lit.
+func (j *judge) arrivals(h Hit, shifts []int64, sums []int32) (all []arrival, strips uint16) {
 	var firsts []int
 	var size int
 	for n := (len(sums) + mostArrivals - 1) / mostArrivals; leastArrivals*n <= len(sums); n *= 2 {
-		if lit := j.litParts(h, sums, n); len(lit) > len(firsts) {
+		if lit := j.litParts(h, sums, len(shifts), n); len(lit) > len(firsts) {
 			firsts, size = lit, n
 		}
 	}
@@ -78,8 +81,10 @@ func (j *judge) arrivals(h Hit, sums []int32) (all []arrival, strips uint16) {
 	for i, first := range firsts {
 		profiles[i] = make([]int64, width+2*reach)
 		for c := first; c < first+size; c++ {
-			for t, level := range j.levels(c, j.starts[c]-reach, width+2*reach) {
-				profiles[i][t] += int64(level)
+			for _, shift := range shifts {
+				for t, level := range j.levels(c, j.starts[c]+shift-reach, width+2*reach) {
+					profiles[i][t] += int64(level)
+				}
 			}
 		}
 		near := profiles[i][max(0, reach-width-1):min(reach+2*width+1, width+2*reach)]
@@ -87,7 +92,7 @@ func (j *judge) arrivals(h Hit, sums []int32) (all []arrival, strips uint16) {
 	}
 	slices.Sort(lengths) // one part's own is too rough
 	for i, first := range firsts {
-		a := j.centroid(profiles[i], int(reach), lengths[len(lengths)/2], first, size)
+		a := j.centroid(profiles[i], int(reach), lengths[len(lengths)/2], size*len(shifts), j.noiseAt(first+size/2))
 		for c := first; c < first+size; c++ {
 			a.delay += j.Delays[c] / float64(size)
 			a.time += float64(j.starts[c]-h.Time) / float64(size)
@@ -99,9 +104,9 @@ func (j *judge) arrivals(h Hit, sums []int32) (all []arrival, strips uint16) {
 	return all, strips
 }
 
-// centroid is given a sum of channels, from some first, that goes on for some margin on either side of the track. It takes the brightest n samples that
-// touch the track, with half as many on either side. Bright samples have more noise.
-func (j *judge) centroid(profile []int64, margin, n, first, channels int) arrival {
+// centroid is given a sum of channels that goes on for some margin on either side of the track, and their noiseAt.
+// It takes the brightest n samples that touch the track, with half as many on either side. Bright samples have more noise.
+func (j *judge) centroid(profile []int64, margin, n, channels int, noise float64) arrival {
 	skipped := max(0, margin-n)
 	at, _ := brightestOf(runningTotals(profile[skipped:len(profile)-skipped]), n)
 	at += skipped
@@ -114,10 +119,10 @@ func (j *judge) centroid(profile []int64, margin, n, first, channels int) arriva
 		return arrival{}
 	}
 	centroid, variance := float64(moment)/float64(sum), 0.0
-	usual := recipe.LevelsPerDeviation * min(1, noiseMargin*math.Sqrt(j.noiseAt(first+channels/2)))
+	usual := recipe.LevelsPerDeviation * min(1, noiseMargin*math.Sqrt(noise))
 	for t := from; t < to; t++ {
-		noise := usual + float64(max(0, profile[t]))/(float64(channels)*math.Sqrt(j.Shape))
-		variance += math.Pow((float64(t)-centroid)*noise/float64(sum), 2)
+		deviation := usual + float64(max(0, profile[t]))/(float64(channels)*math.Sqrt(j.Shape))
+		variance += math.Pow((float64(t)-centroid)*deviation/float64(sum), 2)
 	}
 	variance *= float64(channels) * (1 + 2*j.Correlation)
 	return arrival{time: centroid, weight: 1 / (float64(variance) + math.Pow(leastError+float64(widthError*float64(n)), 2))}
@@ -197,13 +202,18 @@ func courseOf(all []arrival) course {
 	return stair
 }
 
-// trainStrips returns a bit for each strip whose blanks show a train within a block's reach.
-func (s *Searcher) trainStrips(block Work) (strips uint16) {
+// lossesOf returns those within a block's reach.
+func (s *Searcher) lossesOf(block Work) []Loss {
 	first, _ := s.NeedsUndispersed()
 	from, to := block.NeedsUndispersed()
+	return s.losses[from-first : to-first]
+}
+
+// trainStrips returns a bit for each strip whose blanks show a train within a block's reach.
+func (s *Searcher) trainStrips(block Work) (strips uint16) {
 	var counts [mostStrips]int
 	var before uint16
-	for _, loss := range s.losses[from-first : to-first] {
+	for _, loss := range s.lossesOf(block) {
 		for begun := loss.strips() &^ before; begun != 0; begun &= begun - 1 {
 			strip := bits.TrailingZeros16(begun)
 			if counts[strip]++; counts[strip] == trainBlanks {
@@ -222,17 +232,25 @@ func (j *judge) amongTrains(strips uint16) bool {
 
 // comesInSteps reports whether a candidate is a stair, or may be one where others are known. It notes what it has learnt.
 func (j *judge) comesInSteps(h Hit, sums []int32) bool {
-	all, strips := j.arrivals(h, sums)
+	if j.isRecurrence(h) {
+		return true
+	}
+	all, strips := j.arrivals(h, []int64{0}, sums)
 	switch courseOf(all) {
 	case sloping:
-		delete(j.doubtful, h.place()) // an earlier round may have doubted it
-		return false
-	case stair:
-		j.trains |= strips
+		if !j.mayBeBlend(h, strips) {
+			strips = 0
+		}
+	case unclear:
 	case drifting: // a burst does that once, and trains each time
 		j.trains |= strips & j.drifts
 		j.drifts |= strips
-	case unclear:
+	case stair:
+		j.trains |= strips
+	}
+	if !j.amongTrains(strips) {
+		recurring := j.recurringSteps(h, sums)
+		j.trains, strips = j.trains|recurring, cmp.Or(recurring, strips)
 	}
 	j.doubtful[h.place()] = strips
 	return j.amongTrains(strips)

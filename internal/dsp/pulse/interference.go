@@ -43,6 +43,8 @@ type judge struct {
 	// These have a bit for each strip: that is known to have a train or a stair, that a drifting candidate lit, and that each one lit which may be a stair.
 	trains, drifts uint16
 	doubtful       map[place]uint16
+	// recurred has the recurrences that made a stair together. A patch may have cleared the others by the time that one is judged.
+	recurred []Hit
 	// series is the undispersed one, from sample glareFrom on. It is empty if interference is kept.
 	series    []int32
 	glareFrom int64
@@ -160,7 +162,7 @@ func (j *judge) genuine(h *Hit) (bool, error) {
 	case !j.outlasts(*h, sums, max(least, h.Sum/2), j.live/widestBand):
 		return false, nil
 	case j.Thorough:
-		return !j.comesInSteps(*h, sums), nil
+		return !j.comesInSteps(*h, sums) && !j.leansOnFringes(*h, least), nil
 	}
 	return !j.clearTreads(*h, sums) || j.outlasts(*h, sums, least, len(sums)), nil
 }

@@ -145,7 +145,7 @@ func (r *round) reject(candidate Hit) {
 // The hits that those explained may lie anywhere along the block's tracks.
 func (r *round) withdrawDoubted() {
 	r.found.Pulses = slices.DeleteFunc(r.found.Pulses, func(h Hit) bool {
-		doubted := r.amongTrains(r.doubtful[h.place()])
+		doubted := r.amongTrains(r.doubtful[h.place()]) || r.isRecurrence(h)
 		if doubted {
 			r.found.Unseen.add(h.stretch(r.PulseSearch))
 			r.postponed.add(r.block.times())

@@ -1,11 +1,13 @@
 package pulse
 
 import (
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 )
@@ -110,6 +112,57 @@ func TestTrainsInStepGiveNoRowAndHideNoBurstInSilence(t *testing.T) {
 			t.Errorf("seed %d gives %+v", seed, got)
 		}
 	}
+}
+
+func TestFaintTrainsInStepGiveNoRowWhereAFaintPulsarIsListed(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		trains, pulsar := newSky(t, seed), newSky(t, seed)
+		for i := range 3 {
+			trains.addTrain(200+14*float64(i), 410, 10, 5, 4+20*i, 24+20*i)
+		}
+		if got := trains.table(t); len(got) > 0 {
+			t.Errorf("seed %d: the trains give %+v", seed, got)
+		}
+		for at := 200.0; at < 8000; at += 410 {
+			pulsar.addBurst(burst{at, 7, 10}, 15)
+		}
+		if got := pulsar.table(t); len(got) != len(pulsar.bursts) {
+			t.Errorf("seed %d: %d pulses give %d rows", seed, len(pulsar.bursts), len(got))
+		}
+	}
+}
+
+func TestTrainsWhoseSpectraOverlapGiveNoRow(t *testing.T) {
+	t.Parallel()
+	square := func(x float64) float64 { return map[bool]float64{true: 1}[math.Abs(x) < 0.5] }
+	for seed := range uint64(6) {
+		s := newSky(t, seed)
+		for i, period := range []float64{313, 517, 734} {
+			for at := period * s.random.Float64(); at < float64(s.Samples); at += period {
+				for c := range s.power {
+					spectrum := gaussian(float64(c-10-22*i) / 24)
+					s.shine([]shape{square, gaussian}[seed%2], at, 0, 30, spectrum*float64(3+4*seed), c, c+1)
+				}
+			}
+		}
+		if got := s.table(t); len(got) > 0 {
+			t.Errorf("seed %d gives %+v", seed, got)
+		}
+	}
+}
+
+// Each impulse is listed at a DM that sweeps by a few samples.
+func TestTrainsThatAreASampleApartGiveNoRow(t *testing.T) {
+	t.Parallel()
+	s := newSky(t, 1)
+	s.train(200, 410, 2, 60, 10, 20)
+	s.train(201, 410, 2, 60, 20, 30)
+	var broken error
+	if got, _ := s.search(t); got.spurious > 0 {
+		broken = fmt.Errorf("found %d pulses", got.spurious)
+	}
+	knownbug.Expect(t, "Trains of impulses that keep in step can give a false pulse in a search", broken)
 }
 
 func TestAFaintBurstThatABrightOneExplainsIsUnseen(t *testing.T) {

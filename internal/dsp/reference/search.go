@@ -110,6 +110,8 @@ type block struct {
 	// These say which strips are known to have trains, which a hit with steps has lit, and which each hit lit that may be a stair.
 	trains, drifts [16]bool
 	doubtful       map[[3]int][]int
+	// recurred has the tracks that made a stair together.
+	recurred []boxcar
 	// cleared has the patches that followed each round.
 	cleared [][]blamed
 }
@@ -268,7 +270,7 @@ func (b *block) isInterference(h boxcar, glare map[int]float64) bool {
 		return true
 	}
 	if b.recipe.Thorough {
-		return b.comesInSteps(h, kept)
+		return b.comesInSteps(h, kept) || b.leansOnFringes(h)
 	}
 	return b.clearTreads(h, kept) && b.fades(h, kept, h.least, len(kept))
 }

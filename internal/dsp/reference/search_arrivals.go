@@ -4,24 +4,26 @@ import (
 	"math"
 	"slices"
 
+	"gonum.org/v1/gonum/floats"
 	"gonum.org/v1/gonum/stat"
 
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 )
 
 // timings has a hit's time in each part of the band that it lights, the inverse of that time's variance, and the part's delay and strip.
+// It also has the starts of the tracks that were added up.
 type timings struct {
 	times, weights, delays []float64
-	strips                 []int
+	strips, starts         []int
 }
 
 // litParts returns the first channels of the parts that have 4 deviations, at the size that gives most of those.
-func (b *block) litParts(h boxcar, sums []int) (firsts []int, size int) {
+func (b *block) litParts(h boxcar, sums []int, recurrences int) (firsts []int, size int) {
 	totals := runningTotals(sums)
 	for n := (len(sums) + 127) / 128; 3*n <= len(sums); n *= 2 {
 		var lit []int
 		for c := 0; c+n <= len(sums); c += n {
-			if float64(totals[c+n]-totals[c]) > 4*recipe.LevelsPerDeviation*math.Sqrt(float64(n)*b.variance(h.width)) {
+			if float64(totals[c+n]-totals[c]) > 4*recipe.LevelsPerDeviation*math.Sqrt(float64(recurrences*n)*b.variance(h.width)) {
 				lit = append(lit, c)
 			}
 		}
@@ -32,8 +34,9 @@ func (b *block) litParts(h boxcar, sums []int) (firsts []int, size int) {
 	return firsts, size
 }
 
-func (b *block) arrivals(h boxcar, sums []int) (all timings) {
-	firsts, size := b.litParts(h, sums)
+// arrivals returns those of the sum of a hit's tracks from some starts, given that sum in each channel.
+func (b *block) arrivals(h boxcar, starts, sums []int) (all timings) {
+	firsts, size := b.litParts(h, sums, len(starts))
 	if len(firsts) < 3 {
 		return all
 	}
@@ -44,7 +47,9 @@ func (b *block) arrivals(h boxcar, sums []int) (all timings) {
 		for t := start; t < min(to, h.width+reach); t++ {
 			sum := 0
 			for c := first; c < first+size; c++ {
-				sum += b.sumOf(c, h.start+delays[c]+t, 1)
+				for _, start := range starts {
+					sum += b.sumOf(c, start+delays[c]+t, 1)
+				}
 			}
 			sums = append(sums, sum)
 		}
@@ -71,15 +76,15 @@ func (b *block) arrivals(h boxcar, sums []int) (all timings) {
 		centroid /= sum
 		beside := b.noiseBeside(h, landing{first: first, end: first + size, late: delays[first+size/2]})
 		for t, z := range window {
-			noise := recipe.LevelsPerDeviation*min(1, 2*math.Sqrt(beside)) + float64(max(z, 0))/float64(size)/math.Sqrt(b.recipe.Shape)
-			variance += float64(size) * (1 + 2*b.recipe.Correlation) * math.Pow(noise*(float64(t)-centroid)/sum, 2)
+			noise := recipe.LevelsPerDeviation*min(1, 2*math.Sqrt(beside)) + float64(max(z, 0))/float64(size*len(starts))/math.Sqrt(b.recipe.Shape)
+			variance += float64(size*len(starts)) * (1 + 2*b.recipe.Correlation) * math.Pow(noise*(float64(t)-centroid)/sum, 2)
 		}
 		all.times = append(all.times, float64(start)+centroid+float64(runningTotals(delays[first : first+size])[size])/float64(size))
 		all.weights = append(all.weights, 1/(variance+math.Pow(0.2+0.02*float64(n), 2)))
 		all.delays = append(all.delays, stat.Mean(b.recipe.Delays[first:first+size], nil))
 		all.strips = append(all.strips, (first+size/2)*stripsOf(b.recipe)/len(sums))
 	}
-	all.strips = slices.Compact(all.strips)
+	all.strips, all.starts = slices.Compact(all.strips), starts
 	return all
 }
 
@@ -107,11 +112,40 @@ func (a timings) cut(dm float64) (cost, jump float64) {
 	return ways[len(a.times)].cost, ways[len(a.times)].jump
 }
 
-// blankedStrips reports, for each strip, whether its losses begin 4 times within the samples that the block looks at.
-func (b *block) blankedStrips() (trains [16]bool) {
+// lost returns the losses of the samples that the block looks at.
+func (b *block) lost() []uint32 {
 	from, _ := b.reach(0)
 	_, to := b.reach(b.meta.NChan - 1)
-	lost := within(b.levels.Lost, from-4*b.recipe.Widest, to+4*b.recipe.Widest)
+	return within(b.levels.Lost, from-4*b.recipe.Widest, to+4*b.recipe.Widest)
+}
+
+// mayBeBlend reports whether a hit sweeps by at most two widths over some strips, and one end of those has 4 blanks that the other lacks.
+func (b *block) mayBeBlend(h boxcar, strips []int) bool {
+	if len(strips) == 0 {
+		return false
+	}
+	ends, delays := [2]int{strips[0], strips[len(strips)-1]}, b.delays(h.trial)
+	delay := func(strip int) int { return delays[(2*strip+1)*len(delays)/(2*stripsOf(b.recipe))] }
+	var alone [2]int
+	for i, strip := range ends {
+		var blank uint32
+		for _, lost := range append(slices.Clip(b.lost()), 0) {
+			if lost>>strip&1 == 1 {
+				blank |= lost
+				continue
+			}
+			if blank != 0 && blank>>ends[1-i]&1 == 0 {
+				alone[i]++
+			}
+			blank = 0
+		}
+	}
+	return delay(ends[1])-delay(ends[0]) <= 2*h.width && max(alone[0], alone[1]) >= 4
+}
+
+// blankedStrips reports, for each strip, whether its losses begin 4 times there.
+func (b *block) blankedStrips() (trains [16]bool) {
+	lost := b.lost()
 	for strip := range trains {
 		begun := 0
 		for t := range lost {
@@ -129,12 +163,10 @@ func (b *block) amongTrains(strips []int) bool {
 	return 2*len(clean) < len(strips)
 }
 
-// comesInSteps reports whether a hit's arrivals make a stair, or may make one among trains.
-func (b *block) comesInSteps(h boxcar, sums []int) bool {
-	a, place := b.arrivals(h, sums), [3]int{h.start, h.trial, h.width}
-	delete(b.doubtful, place)
+// steps returns how much less any slope costs than level runs do, and whether it is clearly a slope, or else in steps.
+func (a timings) steps() (gain float64, slopes, stepped bool) {
 	if len(a.times) < 3 {
-		return false
+		return 0, false, false
 	}
 	delay, time := stat.Mean(a.delays, a.weights), stat.Mean(a.times, a.weights)
 	var spread, dm float64
@@ -148,9 +180,59 @@ func (b *block) comesInSteps(h boxcar, sums []int) bool {
 		sloping = append(sloping, cost)
 	}
 	level, jump := a.cut(0)
-	gain, stepped := level-slices.Min(sloping), level < sloping[0]-6 && jump > 1.5
-	if gain > 16 || len(a.times) == 3 && gain > 10 {
-		return false
+	gain = level - slices.Min(sloping)
+	slopes = gain > 16 || len(a.times) == 3 && gain > 10
+	return gain, slopes, !slopes && level < sloping[0]-6 && jump > 1.5
+}
+
+// together returns the arrivals of up to 32 peaks of a hit's series that are about as bright as it is and have a like spectrum, if there are several.
+func (b *block) together(h boxcar, kept []int) timings {
+	totals, peaks := runningTotals(b.Series(b.levels, h.trial, b.start, recipe.SearchBlock+h.width)), make([]int, recipe.SearchBlock)
+	for t := range peaks {
+		peaks[t] = totals[t+h.width] - totals[t]
+	}
+	spectrum := func(start int) []float64 {
+		sums := make([]float64, stripsOf(b.recipe))
+		for c, delay := range b.delays(h.trial) {
+			sums[c*len(sums)/len(kept)] += float64(b.sumOf(c, start+delay, h.width))
+		}
+		floats.Scale(1/floats.Norm(sums, 2), sums)
+		return sums
+	}
+	var starts []int
+	last := math.MinInt
+	for t, sum := range peaks {
+		bright := float64(sum) >= 0.6*float64(h.sum) && sum <= 2*h.sum
+		if bright && t > last+3*h.width && len(starts) < 32 && sum == slices.Max(within(peaks, t-3*h.width, t+3*h.width+1)) {
+			last = t
+			if floats.Dot(spectrum(h.start), spectrum(b.start+t)) > 0.6 {
+				starts = append(starts, b.start+t)
+			}
+		}
+	}
+	if len(starts) < 2 {
+		return timings{}
+	}
+	sums := make([]int, len(kept))
+	for c, delay := range b.delays(h.trial) {
+		for _, start := range starts {
+			if kept[c] != 0 {
+				sums[c] += b.sumOf(c, start+delay, h.width)
+			}
+		}
+	}
+	return b.arrivals(h, starts, sums)
+}
+
+// comesInSteps reports whether a hit's arrivals make a stair, alone or with its recurrences, or may make one among trains.
+func (b *block) comesInSteps(h boxcar, sums []int) bool {
+	if b.isRecurrence(h) {
+		return true
+	}
+	a, place := b.arrivals(h, []int{h.start}, sums), [3]int{h.start, h.trial, h.width}
+	gain, slopes, stepped := a.steps()
+	if (slopes || len(a.times) < 3) && !b.mayBeBlend(h, a.strips) {
+		a.strips = nil
 	}
 	for _, strip := range a.strips {
 		if stepped {
@@ -158,6 +240,43 @@ func (b *block) comesInSteps(h boxcar, sums []int) bool {
 			b.drifts[strip] = true
 		}
 	}
+	if !b.amongTrains(a.strips) {
+		all := b.together(h, sums)
+		if _, _, recurs := all.steps(); recurs {
+			a = all
+			for _, start := range all.starts {
+				b.recurred = append(b.recurred, boxcar{start: start, trial: h.trial, width: h.width, snr: h.snr})
+			}
+			for _, strip := range a.strips {
+				b.trains[strip] = true
+			}
+		}
+	}
 	b.doubtful[place] = a.strips
 	return b.amongTrains(a.strips)
+}
+
+func (b *block) isRecurrence(h boxcar) bool {
+	h.snr -= 4
+	return slices.ContainsFunc(b.recurred, func(impulses boxcar) bool { return b.explains(impulses, h, true) })
+}
+
+// leansOnFringes reports whether a hit falls under the threshold without the samples that are within two strips of a loss.
+func (b *block) leansOnFringes(h boxcar) bool {
+	var sum, kept int
+	for c, delay := range b.delays(h.trial) {
+		strip := c * stripsOf(b.recipe) / b.meta.NChan
+		for t := h.start + delay; t < h.start+delay+h.width; t++ {
+			beside := false
+			for _, lost := range within(b.levels.Lost, t, t+1) {
+				for other := max(0, strip-2); other <= min(strip+2, 15); other++ {
+					beside = beside || lost>>other&1 == 1
+				}
+			}
+			if !beside {
+				sum, kept = sum+b.sumOf(c, t, 1), kept+1
+			}
+		}
+	}
+	return kept == 0 || float64(sum) < float64(h.least)*math.Sqrt(float64(kept)/float64(b.meta.NChan*h.width))
 }

@@ -34,7 +34,9 @@ func (b *block) search() (pulses []boxcar, rejected int, crowded bool) {
 			}
 			return true
 		})
-		pulses = slices.DeleteFunc(append(pulses, more...), func(p boxcar) bool { return b.amongTrains(b.doubtful[[3]int{p.start, p.trial, p.width}]) })
+		pulses = slices.DeleteFunc(append(pulses, more...), func(p boxcar) bool {
+			return b.amongTrains(b.doubtful[[3]int{p.start, p.trial, p.width}]) || b.isRecurrence(p)
+		})
 		rejected += refused
 		if left || len(patches) == 0 {
 			return pulses, rejected, left
