@@ -68,6 +68,8 @@ type sealRoom struct {
 	mu sync.Mutex
 	// claimed is the parity of the seals under way.
 	claimed int64
+	// last is that of the last seal to end.
+	last int64
 	// excess is the catalog's account as it was at counted, and what this node has begun since.
 	excess  int64
 	counted time.Time
@@ -104,7 +106,7 @@ func (r *sealRoom) claim(c cost) (release func(), _ error) {
 	return func() {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		r.claimed -= c.parity
+		r.claimed, r.last = r.claimed-c.parity, c.parity
 	}, nil
 }
 
@@ -144,9 +146,9 @@ func (r *sealRoom) takenExcess(ctx context.Context) (int64, error) {
 	return stored, nil
 }
 
-// allowsParting returns an error if the janitor is not to cut stripes only so that they survive a rack. A small rack takes far more than its share of those,
+// allowsParting returns an error if the janitor is not to cut the stripes of so many bytes only so that they survive a rack. A small rack takes far more than its share of those,
 // so that stops once its disks have half the room of the others. New recordings need the rest. Nothing stops it for a drain.
-func (r *sealRoom) allowsParting() error {
+func (r *sealRoom) allowsParting(bytes int64) error {
 	roster := r.versions.Files.Roster()
 	if !roster.HasRacks() || len(roster.Draining) > 0 || slices.ContainsFunc(roster.Nodes, func(n member.Node) bool { return n.State == member.Draining }) {
 		return nil
@@ -165,7 +167,10 @@ func (r *sealRoom) allowsParting() error {
 		}
 	}
 	outside := int64(len(roster.Sites)) - disks[largest]
-	if outside > 0 && 2*(allFree-free[largest])/outside < free[largest]/disks[largest] {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	// The notices of free space lag, so the last of these seals counts as well as those under way.
+	if left := allFree - free[largest] - bytes - r.claimed - r.last; outside > 0 && 2*left/outside < free[largest]/disks[largest] {
 		return errs.Overloaded.Errorf("its stripes can't survive a rack until the nodes outside the largest have more room: add nodes there")
 	}
 	return nil

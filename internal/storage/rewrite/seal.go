@@ -143,7 +143,7 @@ func (rw *Rewriter) recode(ctx context.Context, ref signal.Ref, written *atomic.
 				}
 			}
 			if room := rw.versions.RoomForStripes(); recurs && !has.Partial && room.Cramps(has.Code) && has.Width() <= room.Nodes {
-				if err := rw.room.allowsParting(); err != nil {
+				if err := rw.room.allowsParting(v.Bytes); err != nil {
 					return err
 				}
 			}

@@ -21,7 +21,7 @@ import (
 const (
 	// flawsLast is how long a file is read so.
 	flawsLast = 10 * time.Minute
-	// A failure may have been a cable's, so other readers believe it for only so many times as long as it took. A reread believes none.
+	// A failure may have been a cable's, so other readers believe it for only so many times as long as it took. Reread believes none.
 	beliefs = 16
 	// flawedFiles is how many files' failures a segment remembers.
 	flawedFiles = 1024
@@ -89,7 +89,7 @@ func (f *flaws) forget(name Name) { f.files.Remove(name.First()) }
 func (s *Segment) turnWary(r *reader) bool {
 	if flaw := s.flaws.of(r.name); flaw != nil && r.wary == nil {
 		r.file.Bypass()
-		r.wary = &waryFile{File: r.file, flaw: flaw, answers: &s.flaws.answers, rereading: r.rereading, sectors: map[int64][]byte{}}
+		r.wary = &waryFile{File: r.file, flaw: flaw, answers: &s.flaws.answers, sceptical: r.sceptical, sectors: map[int64][]byte{}}
 		r.file = r.wary
 	}
 	return r.wary != nil
@@ -100,7 +100,7 @@ type waryFile struct {
 	File
 	*flaw
 	answers   *atomic.Int64
-	rereading bool
+	sceptical bool
 	// sectors has those from which it has read checksums. Each would otherwise cost a seek for every page.
 	sectors map[int64][]byte
 }
@@ -113,7 +113,7 @@ func (f *waryFile) isLocated() bool {
 }
 
 func (f *waryFile) believes(bad failure) bool {
-	return bad.by == f || !f.rereading && monotonic.Now().Before(bad.until)
+	return bad.by == f || !f.sceptical && monotonic.Now().Before(bad.until)
 }
 
 func (f *waryFile) ReadAt(p []byte, at int64) (int, error) {

@@ -39,6 +39,7 @@ func (s *Segment) Reread(ctx context.Context, c Class, name Name, size int64, w 
 	}
 	defer r.file.Close()
 	defer r.reread()()
+	r.sceptical = true
 	return s.send(ctx, c, r, []Span{{0, size}}, w)
 }
 
@@ -57,6 +58,8 @@ type reader struct {
 	placed    bool  // it has read from the device, so the next read may need no seek
 	piecemeal bool  // the page cache could not be filled
 	rereading bool
+	// sceptical has it try again whatever other readers have failed to read.
+	sceptical bool
 	// wary is file, once that is known to have a flaw.
 	wary *waryFile
 }
