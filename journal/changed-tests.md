@@ -532,7 +532,7 @@ A narrower allowance in `expectOnlyForgotten`, for only the files on a node that
 | `TestASpoolAfterAPowerCut` | Stricter. It asserted that damage is refused and then stored as zeros. It now asserts the gap's place and every sample beside it, with and without checksums. |
 | `TestASpoolWithoutItsMiddle`: the power cut, and the fault of format | Stricter. They asserted that no command stores the scan. They now assert what is stored, and that the rest can be. |
 | `TestAPipeThatIsRunAgain/is_stored_whole_though_killed_again` | Stricter. The shorter spool must now be gone, where it had to be named. |
-| `wantSpools`, `awaitSpooled` and `spool` | They count only `pipe-*`, since bytes that are left out now lie beside those. |
+| `awaitSpooled` and `spool` | They look only in `pipe-*`, since bytes that are left out now lie beside those. `wantSpools` still counts every entry. |
 | The tests of `intake`, and `TestASpoolIsTrimmedOnlyAsFarAsNoBatchIsMissing` | Rewritten for the new calls, with the same cases and more. An adopted spool is no longer trimmed, so the latter uses a live one. |
 
 ## With the fixes of late requests

@@ -263,8 +263,14 @@ func TestASpoolAfterAPowerCut(t *testing.T) {
 		succeed(r.t, errors.Join(err, os.WriteFile(part, data, 0o600)))
 	}
 	// wantGap checks that the scan is stored, but for a gap that has just some bytes of the second part, and at most a block more on each side.
-	wantGap := func(r recorder, from, to int64) {
+	// If the part still has those bytes, it must be set aside.
+	wantGap := func(r recorder, from, to int64, setAside bool) {
 		r.start(r.Dir).end(true, "the spool is damaged")
+		if kept, _ := filepath.Glob(filepath.Join(r.spools, "left-out-*", "*.raw")); (len(kept) == 1) != setAside {
+			r.t.Fatalf("it has set aside %v", kept)
+		} else if setAside {
+			succeed(r.t, os.RemoveAll(filepath.Dir(kept[0])))
+		}
 		info, err := r.admin.Info(r.t.Context(), r.name)
 		from, to = (1<<20+from-4096)/2, (1<<20+to-4096)/2
 		if err != nil || info.Open || len(info.Gaps) != 1 {
@@ -286,16 +292,16 @@ func TestASpoolAfterAPowerCut(t *testing.T) {
 		})
 		run("has_a_gap_for_zeros_"+name, lock, func(r recorder, part string) {
 			change(r, part, make([]byte, 8192))
-			wantGap(r, 8192, 16384)
+			wantGap(r, 8192, 16384, true)
 		})
 		run("has_a_gap_for_a_short_part_"+name, lock, func(r recorder, part string) {
 			succeed(r.t, os.Truncate(part, 4096))
-			wantGap(r, 4096, 1<<20)
+			wantGap(r, 4096, 1<<20, false)
 		})
 	}
 	run("has_a_gap_for_changed_bytes", summed, func(r recorder, part string) {
 		change(r, part, []byte("rot!"))
-		wantGap(r, 8192, 8196)
+		wantGap(r, 8192, 8196, true)
 	})
 	run("is_not_suspected_after_a_kill_without_checksums", sameBoot, func(r recorder, part string) {
 		change(r, part, make([]byte, 8192))

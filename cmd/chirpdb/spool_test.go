@@ -144,7 +144,7 @@ func (r recorder) wantNoSignal() {
 
 func (r recorder) wantSpools(n int) {
 	r.t.Helper()
-	if left, _ := filepath.Glob(filepath.Join(r.spools, "pipe-*")); len(left) != n {
+	if left, _ := os.ReadDir(r.spools); len(left) != n {
 		r.t.Fatalf("the spools are %v, want %d", left, n)
 	}
 }

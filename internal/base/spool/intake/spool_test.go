@@ -108,10 +108,8 @@ func (s recorded) wantBytes(from, to int, lost ...Stretch) {
 
 func (s recorded) wantNote(text string) {
 	s.t.Helper()
-	for note := range s.notes {
-		if strings.Contains(note, text) {
-			return
-		}
+	if note := <-s.notes; !strings.Contains(note, text) {
+		s.t.Fatalf("it says %q, not %q", note, text)
 	}
 }
 
@@ -231,16 +229,19 @@ func TestAFullDiskLosesNoByteAndInventsNone(t *testing.T) {
 	if _, err := os.Stat("/dev/full"); err != nil {
 		t.Skip(err)
 	}
-	s := prepare(t, false, t.TempDir(), 16<<20)
-	s.write(0, 2<<20)
-	must(t, os.Symlink("/dev/full", s.path(2<<20, sumsSuffix)))
-	s.feed(2 << 20).wantNote("no space left")
-	s.wantBytes(0, len(s.data))
-	if err := s.Keep(); !errors.Is(err, syscall.ENOSPC) {
-		t.Errorf("it is kept with %v", err)
-	}
-	if s = s.adopt(); s.Status().End != 2<<20 {
-		t.Errorf("it ends at %d", s.Status().End)
+	for _, suffix := range []string{partSuffix, sumsSuffix} {
+		s := prepare(t, false, t.TempDir(), 16<<20)
+		s.write(0, 2<<20)
+		must(t, os.Symlink("/dev/full", s.path(2<<20, suffix)))
+		s.feed(2 << 20).wantNote("no space left")
+		s.wantBytes(0, len(s.data))
+		if err := s.Keep(); !errors.Is(err, syscall.ENOSPC) {
+			t.Errorf("it is kept with %v", err)
+		}
+		must(t, os.Remove(s.path(2<<20, suffix)))
+		if s = s.adopt(); s.Status().End != 2<<20 {
+			t.Errorf("it ends at %d", s.Status().End)
+		}
 	}
 }
 
