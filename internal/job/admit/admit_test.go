@@ -138,13 +138,30 @@ func TestAnyQueueDrainsInOrderAndWithinMemory(t *testing.T) {
 				mayBePassed := func(j *Job) bool {
 					v := found(j)
 					wants, _ := v.cheapest()
+					if !v.hasMemory(wants) {
+						v.squeeze(j, wants)
+					}
 					neverFits := !slices.ContainsFunc(j.Alternatives.Plans, func(b plan.Alternative) bool { return b.Disk <= c.Disk-v.unwritten })
-					brief := j.Lack != nil && longWait*started.Length <= newView(started, jobs, c).lasts
 					behindOwn := slices.ContainsFunc(jobs, func(own *Job) bool { return own != j && own.User == j.User && !own.Due.After(j.Due) })
 					meets := slices.ContainsFunc(wants.Nodes, func(id int) bool { return slices.Contains(started.Grant.Nodes, id) })
-					lacksDisk := j.Lack != nil && wants.Disk > v.freeDisk()
-					small := started.Grant.Disk < c.Disk/100
-					return neverFits || brief || j.User != started.User && (behindOwn || errors.Is(j.Lack, errBehindAnother) && !lacksDisk || small && j.Lack != nil && v.hasMemory(wants) || small && lacksDisk || !meets && !lacksDisk)
+					lacksDisk, lacksMemory := wants.Disk > v.freeDisk(), !v.hasMemory(wants)
+					// One that has room may be held back for an earlier one. Whether that may be passed is judged when it is j.
+					behindAnother := !lacksDisk && !lacksMemory && slices.ContainsFunc(jobs, func(earlier *Job) bool {
+						return earlier.Grant == nil && earlier != j && !earlier.Due.After(j.Due)
+					})
+					wait := v.lasts
+					if lacksMemory && !lacksDisk && !behindOwn {
+						wait = v.memoryWait(wants)
+					}
+					brief, small := longWait*started.Length <= wait, started.Grant.Disk < c.Disk/100
+					switch {
+					case neverFits || brief && (lacksDisk || lacksMemory || behindOwn || behindAnother):
+						return true
+					case j.User == started.User:
+						return false
+					}
+					large := slices.ContainsFunc(jobs, func(other *Job) bool { return other.Grant != nil && other.Grant.Disk > c.Disk/100 })
+					return behindOwn || behindAnother || lacksDisk && small && large || !lacksDisk && !meets
 				}
 				if slices.ContainsFunc(jobs, func(j *Job) bool { return j.Grant == nil && j.Due.Before(started.Due) && !mayBePassed(j) }) {
 					t.Fatalf("job %s passed one that is due earlier", started.ID)

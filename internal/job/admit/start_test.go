@@ -2,6 +2,7 @@ package admit
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 type queue struct {
 	jobs    []*Job
 	cluster Cluster
+	added   int
 }
 
 func newQueue() *queue {
@@ -21,8 +23,9 @@ func newQueue() *queue {
 
 func (q *queue) add(user string, seconds float64, memory, disk int64) *Job {
 	only := plan.Alternative{Others: 2, Speed: 2, Seconds: seconds, Work: 2 * seconds, Memory: memory, Disk: disk}
+	q.added++
 	job := &Job{
-		ID: fmt.Sprint(len(q.jobs)), User: user, Length: seconds, Due: epoch.Add(time.Duration(len(q.jobs))),
+		ID: fmt.Sprint(q.added), User: user, Length: seconds, Due: epoch.Add(time.Duration(len(q.jobs))),
 		Alternatives: &plan.Alternatives{Plans: []plan.Alternative{only}},
 	}
 	q.jobs = append(q.jobs, job)
@@ -125,5 +128,37 @@ func TestAJobThatIsNotHeardIsLentNothing(t *testing.T) {
 	silent.Work, silent.widest = nil, 4
 	if Lend(q.jobs, q.cluster, epoch); len(silent.TakeLoan().Lent) > 0 {
 		t.Error("it is lent nodes")
+	}
+}
+
+// Whenever a brief job could take the memory that has come free, one is there to take it.
+func TestAnEndlessStreamOfBriefJobsDoesNotStarveOneThatWaitsForMemory(t *testing.T) {
+	const step, foldSeconds = 0.5, 100
+	q := newQueue()
+	q.run(q.add("fold", foldSeconds, 300, 1))
+	waiter, passed := q.add("waiter", 1000, 450, 1), 0
+	for now := 0.0; waiter.Grant == nil; now += step {
+		if now > 2*foldSeconds {
+			t.Fatalf("after %d have passed it: %v", passed, waiter.Lack)
+		}
+		for i, seconds := range []float64{0.5, 2, 8, 20} {
+			if user := fmt.Sprint(i); !slices.ContainsFunc(q.jobs, func(j *Job) bool { return j.User == user && j.Grant == nil }) {
+				q.add(user, seconds, 110, 1).Due = epoch.Add(time.Minute + duration(now))
+			}
+		}
+		passed += len(Start(q.jobs, q.cluster))
+		q.jobs = slices.DeleteFunc(q.jobs, func(j *Job) bool {
+			if j.Grant == nil {
+				return false
+			}
+			j.Age += step
+			for node := range j.Work {
+				j.Work[node] -= step
+			}
+			return j.Age >= j.Length
+		})
+	}
+	if passed < 10 {
+		t.Errorf("only %d passed it", passed)
 	}
 }
