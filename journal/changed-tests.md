@@ -541,5 +541,6 @@ A narrower allowance in `expectOnlyForgotten`, for only the files on a node that
 |---|---|
 | `TestWhatEachRequestCostsTheCatalog` | **As strict again.** The commit of a last use is held up until the reply, so a read that waited for it would be counted. A close by hand now costs 10 reads and not 7: its revision, the look for later batches, and the look for a restore. |
 | Five tests in `lost_open_test.go` | They staged a second try at a batch by resuming or closing after a restore, which now takes the first try back. They now do what a resume or a close does before the nodes have sorted their files. Their assertions are the same. |
+| `TestTheTriesAtAnIngestComeBackUnmixedAndInOrder` | Likewise: it sends its second try as batches, without resuming. Its assertions are the same. |
 | `TestPastFailures`, the case of `maintain-in-rebuild` | As strict. Its step has a new name, since that read has one more key. A model that had not written the change ran it 12 times, and it met its fault and passed each time. |
 | `expectOnlyForgotten` | **Still looser.** A [stricter rule](not-taken/strict-check-of-lost-and-found.patch) allowed a file only if an unsorted disk had set it aside after the catalog had deleted its holding. That failed once in about 400 runs of the restores, in `seal-restore-in-rebuild,1,3`, and not again with a trace switched on. The likely cause, from reading: a sorter also keeps the unlisted files of a holding that lacks a page, and a holding outlasts its release by some ticks. The next try should allow those, and needs 1,000 runs. |

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -19,6 +20,8 @@ import (
 	"github.com/kestrel-ridge/chirpdb/client"
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
 	"github.com/kestrel-ridge/chirpdb/internal/server/clustertest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
@@ -475,25 +478,36 @@ func TestAcceptedLossMakesNothingPublic(t *testing.T) {
 func TestTheTriesAtAnIngestComeBackUnmixedAndInOrder(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 3)
-	// send leaves x open, with some batches whose every byte is value.
-	send := func(value byte, batches int) {
-		saved, read := make(chan struct{}, batches), 0
-		source := client.Source{Meta: voltages(0), Fingerprint: "one source"}
-		source.Read = func(dst []byte, from, to int64) (int64, []client.Gap, error) {
-			if read++; read <= batches {
-				copy(dst, bytes.Repeat([]byte{value}, len(dst)))
-				return to - from, nil, nil
-			}
-			for range batches {
-				<-saved
-			}
-			return 0, nil, errs.Invalid
+	credential, err := config.OpenCredential(s.Dir)
+	succeed(t, err)
+	peers := rpc.NewPeers(-1, credential.Identity, func(n int) string { return credential.Nodes[n] }).Saying(api.ReleaseHeader, api.Release)
+	defer peers.Close()
+	var in api.Ingest
+	meta := voltages(0)
+	persist := func(call func() error) { // as any client would, while the nodes start
+		err := call()
+		for began := time.Now(); errors.Is(err, errs.Unavailable) && time.Since(began) < time.Minute; err = call() {
+			time.Sleep(100 * time.Millisecond)
 		}
-		if _, err := s.admin.Ingest(t.Context(), "x", source, client.IngestOptions{Saved: func(client.Batch) { saved <- struct{}{} }}); !errors.Is(err, errs.Invalid) {
-			t.Fatalf("the ingest should be left open: %v", err)
+		succeed(t, err)
+	}
+	persist(func() error {
+		return peers.Call(t.Context(), 0, "/v1/ingest", api.IngestRequest{Name: "x", Meta: meta, Source: "one source"}, &in)
+	})
+	// send gives x some batches whose every byte is value. It does not resume the ingest, which would take the earlier try back.
+	send := func(value byte, batches int64) {
+		samples := bytes.Repeat([]byte{value}, meta.Streams()*int(meta.Coding.Bytes(in.BatchSamples)))
+		for index := range batches {
+			line := fmt.Appendf(nil, `{"name":"x","version":%d,"index":%d,"samples":%d}`+"\n", in.Version, index, in.BatchSamples)
+			persist(func() error {
+				reply, err := peers.Do(t.Context(), 0, http.MethodPost, "/v1/ingest/batch", line, samples)
+				if err == nil {
+					reply.Close()
+				}
+				return err
+			})
 		}
 	}
-	send(0, 0)
 	s.run(true, "catalog", "backup", "backup.gz")
 	var found client.Found
 	for try := range byte(2) {

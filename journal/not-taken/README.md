@@ -34,3 +34,4 @@
 | `a-dada-pipe-in-shares.diff` | 12a08f79 | a DADA pipe's batch searched and rearranged by up to four goroutines, without tests ([a recorder's spool](../a-recorders-spool.md#a-faster-pipe)) |
 | `price-of-work-switches.diff` | 0e7cc11a | a convex price, and switches for thrift and loans that are read from a file while nodes run ([the price of work](../price-of-work.md)) |
 | `kept-rows-switches.diff` | 0e7cc11a | a ledger that knows of kept rows, duplicates that finish their tasks, dearer moves and fewer short runs, each behind a switch ([kept rows](../kept-rows.md)) |
+| `strict-check-of-lost-and-found.patch` | 9cb7944d | a simulated check that allows in lost+found only the freed files that an unsorted disk set aside ([changed tests](../changed-tests.md#with-the-fixes-of-late-requests)) |
