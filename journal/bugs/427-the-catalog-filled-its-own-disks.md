@@ -14,3 +14,10 @@
 
 - **Cost.** In a flood, old values may last for only two seconds, so a backup may have to be taken again. A member that is over 64 MiB behind is sent a whole copy. On a disk of under 32 GiB the catalog's limit is lower than it was, and `catalog_limit_bytes` gives it.
 - **Tests.** Those of `internal/cluster/etcd/room_test.go`.
+
+## What a model tester found in the fix
+
+- **A full catalog still grew.** It took `set`, whose event and kept reply no compaction frees, and 7,903 calls filled disks of 48 MB. Now a user's change to a signal needs room unless it is a drop, a purge, a close or `accept-loss`, and a reply that changed nothing is kept only if there is room (`TestAFullCatalogTakesOnlyTheChangesThatEndSomething`).
+- **The limit rose as the catalog grew,** since a member counted a reserve that it did not have. It now counts its files.
+- **Open: a flood fails other users' long statements.** A statement reads as of its start, and on a small disk the flood leaves two seconds of history. It fails with an explicit error. Holding the flood back for longer would time out everyone's large commits, since a member can't tell users apart. `TestAFloodOfLargeCommitsLeavesALongReadItsRevision` is expected to fail.
+- **Not taken: trimming events and old jobs to a share of the limit.** Another program that filled the disks for a minute would then delete the record of who did what.

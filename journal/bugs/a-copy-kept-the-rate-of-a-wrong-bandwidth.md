@@ -5,3 +5,4 @@
 - **Cause.** The rate was copied with the rest of the description, as if it had been stated.
 - **Fix.** A rate that equals what the old bandwidth implies is derived again, as `amend` does.
 - **Test.** `test_a_copy_with_another_bandwidth_keeps_only_a_rate_that_was_its_own`.
+- **What a tester found in the fix.** The rate was derived from the new array's type and channels, so power that was stored `like` its voltages with any `bw_mhz` got twice their rate. It is now derived only for an array of the model's type and channels (`test_an_array_of_another_type_or_channels_keeps_its_models_rate`).

@@ -1,5 +1,6 @@
 """What samples keep when they are fetched and stored again."""
 
+import collections
 import io
 import re
 
@@ -416,6 +417,13 @@ def test_a_copy_with_another_bandwidth_keeps_only_a_rate_that_was_its_own(db, na
         assert db.ingest(f"{name}{i}.fixed", scan[:], freq_mhz=1400, bw_mhz=15).sample_rate_hz == rate
 
 
+def test_an_array_of_another_type_or_channels_keeps_its_models_rate(db, name, noise):
+    scan = db.ingest(name, noise(64, 4), **BAND)
+    power = db.ingest(f"{name}.power", abs(scan[:]) ** 2, like=scan, kind="filterbank", bw_mhz=-16)
+    summed = db.ingest(f"{name}.summed", np.array(scan[:])[:, :, 0].sum(axis=1), like=scan, bw_mhz=16)
+    assert power.sample_rate_hz == summed.sample_rate_hz == scan.sample_rate_hz
+
+
 def test_a_slice_of_power_keeps_its_gaps_unasked(db, name, noise):
     db.ingest(name, noise(16_000), **BAND)
     db.ingest(name, noise(16_000, seed=2), append=True, start="2025-01-01T00:00:00.002")
@@ -433,6 +441,7 @@ def test_a_slice_of_power_keeps_its_gaps_unasked(db, name, noise):
 
 def test_a_mask_is_not_overlooked_in_a_lazy_array_or_a_list(db, name):
     rows = np.ma.masked_greater(np.arange(8.0).reshape(4, 2), 6)
-    for data in dask.array.from_array(rows, asarray=False), list(rows):
+    lazy = dask.array.from_array(rows, asarray=False)
+    for data in lazy, list(rows), [lazy, lazy], collections.deque(rows):
         with pytest.raises(chirpdb.Invalid, match="masked"):
             db.ingest(name, data)

@@ -116,7 +116,10 @@ func (c *Catalog) KeepOutcome(ctx context.Context, reply any) error {
 	}
 	ops, err := c.LongOutcome(ctx, reply)
 	if err == nil {
-		_, err = c.Commit(ctx, nil, ops...)
+		_, err = c.Commit(ctx, nil, append(ops[1:], ops[0].IfRoom())...)
+	}
+	if errors.Is(err, ErrFull) { // the request has succeeded, and such replies could otherwise fill the members' disks
+		return nil
 	}
 	return err
 }

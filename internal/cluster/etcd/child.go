@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"syscall"
@@ -123,7 +124,7 @@ func serve(stdin *json.Decoder) (status int, err error) {
 	server.GoAttach(func() { select {} })
 	callers := watchCallers(server, id.Self(), c.Timeouts.Claim, &c.drag)
 	clients, peers := c.conns.split(c.port)
-	failed, room := make(chan error), newRoom(server, c.log, func() (int64, error) { return spaceIn(c.Dir) })
+	failed, room := make(chan error), newRoom(server, c.log, func() (int64, error) { return spaceIn(filepath.Dir(c.Dir)) })
 	go func() {
 		failed <- Clients(server, room.quota, append(c.guard.screen(), room.screen(), grpc.InTapHandle(c.admit))...).Serve(callers.on(clients))
 	}()

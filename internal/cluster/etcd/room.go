@@ -71,14 +71,14 @@ func newRoom(s *etcdserver.EtcdServer, log *boundedLog, space func() (int64, err
 	return r
 }
 
-// spaceIn returns what is free in a member's directory, and what it has taken there and for its reserve.
-func spaceIn(dir string) (int64, error) {
-	space, _, err := disk.Space(dir)
-	_ = filepath.WalkDir(dir, func(path string, _ fs.DirEntry, _ error) error { // files come and go
+// spaceIn returns what is free in the folder that has a member's directory and its reserve, and what those have taken.
+func spaceIn(home string) (int64, error) {
+	space, _, err := disk.Space(home)
+	_ = filepath.WalkDir(home, func(path string, _ fs.DirEntry, _ error) error { // files come and go
 		space += allocated(path)
 		return nil
 	})
-	return space + RoomForAnother(dir), err
+	return space, err
 }
 
 // look brings the member's quota and its marks up to date.

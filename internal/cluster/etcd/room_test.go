@@ -21,6 +21,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 )
 
@@ -68,6 +69,19 @@ func TestRewritingOneRecordDoesNotFillAMembersDisk(t *testing.T) {
 	if used > space {
 		t.Errorf("a catalog of %d KiB takes %d MiB", record>>10, used>>20)
 	}
+}
+
+func TestAFloodOfLargeCommitsLeavesALongReadItsRevision(t *testing.T) {
+	const space, record = 32 << 20, 400 << 10
+	_, _, cat := onASmallDisk(t, space)
+	_, began, err := cat.List(t.Context(), "record", catalog.ListOptions{})
+	for i := 0; err == nil && i < space/record; i++ {
+		check(commitInTheEnd(t.Context(), cat, catalog.Put("record", make([]byte, record))))
+		if _, err = cat.Get(catalog.ReadingAt(t.Context(), began), "record"); errors.Is(err, errs.Unavailable) {
+			err = nil
+		}
+	}
+	knownbug.Expect(t, "a flood of large changes fails other users' long statements", err)
 }
 
 func TestACatalogRefusesNewWorkWhileItsDiskStillHasRoomButTakesDeletions(t *testing.T) {

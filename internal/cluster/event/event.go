@@ -71,9 +71,17 @@ func Of(ctx context.Context, action, kind string, name any, detail string) catal
 	return put(ctx, api.Event{Action: action, Kind: kind, Name: fmt.Sprint(name), Detail: detail})
 }
 
+// endings are the actions on a signal that free room or end work, and that no user can repeat without end.
+var endings = []string{"drop", "purge", "expire", "close", "accept-loss"}
+
 // OfSignal is Of for a version, or with no number for a whole signal.
+// Each event takes room, so a full catalog refuses a user's change unless it is one of the endings.
 func OfSignal(ctx context.Context, action string, ref signal.Ref, detail string) catalog.Op {
-	return put(ctx, api.Event{Action: action, Kind: Signal, Name: ref.Name, Version: ref.Version, Detail: detail})
+	op := put(ctx, api.Event{Action: action, Kind: Signal, Name: ref.Name, Version: ref.Version, Detail: detail})
+	if ActorOf(ctx).User == "" || slices.Contains(endings, action) {
+		return op
+	}
+	return op.IfRoom()
 }
 
 func put(ctx context.Context, e api.Event) catalog.Op {

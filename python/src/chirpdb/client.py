@@ -387,12 +387,12 @@ class Client:
         model = given_like
         if model is None and whole and (isinstance(data, Signal) or not append):
             model = fetched_from
-        described = {}
+        source, described = Source(data), {}
         if appended_to is not None:
             described = description(appended_to.info, whole=False)
         if model is not None:
             described = description(model.info, whole=True)
-            if options.get("bw_mhz") is not None and rate_follows_band(model.info):
+            if options.get("bw_mhz") is not None and rate_follows_band(model.info, source):
                 del described["sample_rate_hz"]
             if given_like is None and appended_to is not None and not share_a_clock(appended_to.info, model.info):
                 described.pop("start", None)  # the two times can't be compared
@@ -407,7 +407,6 @@ class Client:
             described["header"] |= removals(stated, appended_to)
         if (traced := fetched_from if given_like is None else given_like) is not None:
             described["header"] = described.get("header", {}) | removals(traced.header, appended_to)
-        source = Source(data)
         privacy = privacy_of([signal for signal in (given_like, fetched_from) if signal is not None], self._cluster)
         if model is None and whole:
             model = fetched_from

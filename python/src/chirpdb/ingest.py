@@ -139,11 +139,14 @@ class Source:
 
 
 def _unmasked(data: Any) -> NDArray[Any]:
-    """Return an array's values, or refuse it if any is masked. A lazy array, or a list of rows, hides its mask."""
-    array = np.ma.asanyarray(data.compute() if hasattr(data, "compute") else data)
-    if np.ma.is_masked(array):
+    """Return an array's values, or refuse it if any is masked. A lazy array, or a sequence of rows, hides its mask."""
+    if hasattr(data, "compute"):
+        data = data.compute()
+    elif isinstance(data, Sequence) and data and hasattr(data[0], "shape") and data[0].shape:
+        data = [_unmasked(row) for row in data]
+    if np.ma.is_masked(data):
         raise errors.Invalid("the array has masked values: say what they are, as with data.filled(0)")
-    return np.asarray(array)
+    return np.asarray(data)
 
 
 def _peak(given: NDArray[Any], stored: NDArray[Any]) -> Any:
@@ -228,10 +231,11 @@ def _default_rate(bw_mhz: float, nchan: int, is_complex: bool) -> float:
     return abs(bw_mhz) * 1e6 / nchan * (1 if is_complex else 2) or 1
 
 
-def rate_follows_band(info: dict[str, Any]) -> bool:
-    """Say whether a signal's rate is only what its bandwidth implies, so that another bandwidth gives another."""
-    implied = _default_rate(info["bw_mhz"], info["nchan"], info["coding"]["complex"])
-    return math.isclose(info["sample_rate_hz"], implied)
+def rate_follows_band(model: dict[str, Any], source: Source) -> bool:
+    """Say whether a model's rate is only what its bandwidth implies, and the source's follows from one likewise."""
+    shape = model["nchan"], model["coding"]["complex"]
+    implied = math.isclose(model["sample_rate_hz"], _default_rate(model["bw_mhz"], *shape))
+    return implied and shape == (source.nchan, source.coding["complex"])
 
 
 def request_for(name: str, source: Source, described: dict[str, Any], options: IngestOptions) -> dict[str, Any]:
