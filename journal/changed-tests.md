@@ -544,3 +544,33 @@ A narrower allowance in `expectOnlyForgotten`, for only the files on a node that
 | `TestTheTriesAtAnIngestComeBackUnmixedAndInOrder` | Likewise: it sends its second try as batches, without resuming. Its assertions are the same. |
 | `TestPastFailures`, the case of `maintain-in-rebuild` | As strict. Its step has a new name, since that read has one more key. A model that had not written the change ran it 12 times, and it met its fault and passed each time. |
 | `expectOnlyForgotten` | **Still looser.** A [stricter rule](not-taken/strict-check-of-lost-and-found.patch) allowed a file only if an unsorted disk had set it aside after the catalog had deleted its holding. That failed once in about 400 runs of the restores, in `seal-restore-in-rebuild,1,3`, and not again with a trace switched on. The likely cause, from reading: a sorter also keeps the unlisted files of a holding that lacks a page, and a holding outlasts its release by some ticks. The next try should allow those, and needs 1,000 runs. |
+
+## Changes since 14654981
+
+A model that had written none of them read every change to an existing test, harness or guard, and to the manual, **as far as c2678d5d**. Three are still **looser**. Verdicts come from reading, unless a run is named.
+
+| Change | Verdict |
+|---|---|
+| `killedAt`, in `TestASpool` | **Looser.** It waits for the spool's record before it kills, so it no longer shows that the record is saved before a batch or a close is sent. Remove that wait. |
+| `TestARacksRebuildLeavesRoomToWorkUntilItsNodesAreDrained` | It asserted the stall, so its smaller disks are sound. But it is **looser** after the drains, where one row's gain passes. A run left 1 row of 4 with one copy, so require that. |
+| The guard `salvage-whole-sum` | **Looser.** It is proved only together with `read-shuns-wrong`, though it does more than save work. No other guard lost its test. |
+| `wantSpools`, `wantNote`, the spool's full disk | They passed over stray files and false notes, and filled only the checksums' file. **Mended**. |
+| `TestAnyQueueDrainsInOrderAndWithinMemory` | It took the product's word for why a job waits, and the cluster's longest job for its wait. **Mended**. It allows the manual's new exception for brief jobs, and a new test shows that those starve none. |
+| Two tests of jobs that wait for disk | Sound. Both fail as they were, since their waiters could never fit, and such a job now holds back nobody. |
+| `TestARebuildEndsThoughTwoUnfinishedCopiesHaveFilledTheDisks` | Sound. It fails without its new labels, with 7 rows, but an offer does label each file as it arrives. |
+| Damaged spools, a fault in mid-scan, a remake's expiry, a far reference, a mask of single bins, two `DMX` steps, blanked 2-bit copies, `TZRMJD` alone | Sound. They asserted the bugs, or used inputs that are now refused. The smaller `DMX` steps still exceed their test's tolerance. |
+| Second tries at a batch after a restore | Sound. Only their staging changed. |
+| `TestWhatEachRequestCostsTheCatalog` | A close by hand may make 10 reads for 7, which is a fix's recorded cost. It is stricter about a last use. |
+| Disks seem boundless on virtual time | Narrower only in that a test no longer meets the machine's own free room. |
+| Expected failures that became checks; the queue; the rest | As strict or stricter: new names, signatures and cases. |
+
+These promises are weaker than they were, so their bugs are not wholly fixed:
+
+| Promise | Now |
+|---|---|
+| A proven recording survives any one rack | Only if *m* nodes lie outside the largest. A seal can take that from a recording which had it. No test is expected to fail for it. |
+| Every finished recording is sealed | Short ones wait once their excess is a sixteenth of the free space. `docs/promises.md` does not say so. |
+| Checkpoints take at most the input and three times the result | The manual admits an excess that was already there. It is a known issue. |
+| Only small jobs pass one that is due, and only for disk | Brief ones do too, and also for memory. |
+| A fold follows tempo2's phase | Not where a scan runs out of every `DMX` range. |
+| A backup of the catalog has five minutes | Less in a flood of large commits. |
