@@ -561,6 +561,7 @@ A model that had written none of them read every change to an existing test, har
 | Damaged spools, a fault in mid-scan, a remake's expiry, a far reference, a mask of single bins, two `DMX` steps, blanked 2-bit copies, `TZRMJD` alone | Sound. They asserted the bugs, or used inputs that are now refused. The smaller `DMX` steps still exceed their test's tolerance. |
 | Second tries at a batch after a restore | Sound. Only their staging changed. |
 | `TestWhatEachRequestCostsTheCatalog` | A close by hand may make 10 reads for 7, which is a fix's recorded cost. It is stricter about a last use. |
+| `wasOutOfReach`, in the later commit "Share the rule for a batch that is asked for while two nodes are out" | Sound. The old check forbade what the manual already promised, and the failed record has just those two batches, both on record, with two nodes down. A forgotten batch still fails. The simulation's allowance is the same. On real processes it lasts for the whole fault and 10 s, which is longer than the nodes are down. |
 | Disks seem boundless on virtual time | Narrower only in that a test no longer meets the machine's own free room. |
 | Expected failures that became checks; the queue; the rest | As strict or stricter: new names, signatures and cases. |
 
