@@ -3,6 +3,7 @@
 | Patch | Applies to | Is |
 |---|---|---|
 | `ledger-switches.diff` | ae96b7cf | a draft of the ledger, with switches for its parts |
+| `trials-of-a-search.diff` | fd2e2bfc | seeded trials that count a search's false and missed pulses ([trains](../bugs/422-overlapping-trains-gave-false-pulses.md)) |
 | `ledger-under-load.diff` | 00e85804 | a trial of the ledger at full load |
 | `flood-switches.diff` | 897f4f7b | switches for ways in which a flood's transfers give way ([floods](../a-floods-transfers.md)) |
 | `flood-pauses.diff` | b722f6d3 | two kinds of pause, behind switches and with no tests |

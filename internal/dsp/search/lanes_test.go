@@ -2,9 +2,11 @@ package search_test
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"testing"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow/flowtest"
@@ -78,4 +80,14 @@ func TestSectionsOfCoherentDMsGiveTheBytesOfTheWholeSearch(t *testing.T) {
 			t.Errorf("%+v: sections give other bytes than the whole job", c)
 		}
 	}
+}
+
+func TestALongSearchOfOneCoherentDMHasCheckpoints(t *testing.T) {
+	m := signal.Meta{Kind: signal.Voltage, Coding: signal.ComplexInt8, Samples: 1 << 24, NChan: 2, NPol: 1, FreqMHz: 1400, BWMHz: 32, Rate: 16e6}
+	r, args := recording{Signal: flowtest.Signal{Meta: m}}, recipe.Args{DMRange: "0:600:3", Average: 1, Searching: recipe.Searching{CoherentStep: 1000}}
+	var broken error
+	if flow.Passes(program(t, r.resolve(t, args), flow.Shape{Tasks: 16, TaskMemory: 256 << 20}), 12, 1<<30) == nil {
+		broken = errors.New("it runs whole")
+	}
+	knownbug.Expect(t, "A search of one coherent DM can ignore `--checkpoint`", broken)
 }
