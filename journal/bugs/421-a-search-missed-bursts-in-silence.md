@@ -4,8 +4,8 @@
 - **How it showed.** One spark in an eighth of the band hid a burst of S/N 26 in 4 recordings of 4. Among three trains, 8 of 32 bursts of S/N 80 were lost. `unseen` named none of those times.
 - **Cause.** `unseen` knew only of empty samples and of a baseline that was far too high, and stopped at 16 stretches. Five other ways to lose a pulse told nobody: a blank, a rejection with the hits that it drops, a crowded block, a brighter pulse's hits, and noise that interference has swollen.
 - **Fix.** A rejected candidate is blamed on an undispersed patch, which is cleared, and its block is searched up to twice more (`pulse/rounds.go`, `patches.go`). Each of the five ways now reports its time (`pulse/unseen.go`). The list covers all of them with up to 256 stretches, and `unseen_seconds` is their true length.
-- **Result.** All 4 bursts beside a spark are listed, at S/N 23 to 24. Of the 32 among trains, 23 are listed and 9 are unseen. [The next entry](422-overlapping-trains-gave-false-pulses.md) has the seeded trials.
-- **Cost.** A block that rejects anything is summed up to three times. COST A task holds up to 1 MiB more, and a slab with any loss sends 4 more bytes a sample. A clean but very bright or narrow-band pulse now has unseen time around it, since a faint one there would be dropped.
+- **Result.** All 4 bursts beside a spark are listed, at S/N 23 to 24. Of the 32 among trains, 22 are listed and 10 are unseen. [The next entry](422-overlapping-trains-gave-false-pulses.md) has the seeded trials.
+- **Cost.** A block that rejects anything is summed up to three times. In the seeded trials, whose blocks nearly all have pulses or interference, that stage took 1.1 to 2 times as long on a busy machine. A whole job was not timed. A task holds up to 1 MiB more, and a slab with any loss sends 4 more bytes a sample. A clean but very bright or narrow-band pulse now has unseen time around it, since a faint one there would be dropped.
 - **Tests.** `unseen_test.go` in `pulse`, `TestEveryImpulseOfALongTrainLiesInAnUnseenStretch` and `TestABurstThatCrossesANarrowSparkIsListedAndVerified`.
 
 ## Choices, and wrong guesses

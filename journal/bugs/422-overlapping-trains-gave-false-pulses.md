@@ -24,7 +24,7 @@ Each trial is 100 synthetic filterbanks of 64 channels, on seeds that no rule wa
 | single bursts | 0 | 0 | 500 | 493 | 493 |
 | bursts of three components that drift, three to a block | 0 | 0 | 500 | 500 | 487 |
 
-SILENT
+Of the pulses that were neither listed nor unseen, 121 in all, none had a boxcar on its own track of over 1.01 times the threshold.
 
 ## What failed
 
