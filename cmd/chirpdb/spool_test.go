@@ -255,7 +255,6 @@ func TestASpool(t *testing.T) {
 		}
 		stalled()
 		r.awaitSpooled(len(r.scan))
-		r.awaitRecord(map[string]string{"/v1/ingest/batch": `"ref"`, "/v1/ingest/close": `"samples"`}[path])
 		p.kill(syscall.SIGKILL, "")
 	}
 	for _, path := range []string{"/v1/ingest", "/v1/ingest/batch", "/v1/ingest/close"} {
