@@ -22,7 +22,7 @@
 | Always keep stripes by nodes after a removal | Tried. It failed the test of bug 166. |
 | 2+3 or 1+2 for new recordings beside a small rack | Rejected. They keep both promises, but take 2.5 and 3 times the room, and each node of the small rack would hold half or all of every recording. |
 
-**What is given up.** A first seal by nodes replaces two copies that lay in different racks. It survives more nodes, and no longer the large rack, once its spare has gone.
+**What is given up.** A first seal by nodes replaces two copies that lay in different racks. It survives more nodes, and the large rack only by its spare. So that stays beyond its week, until the disks are 75% full. The rest is a known issue.
 
 **Wrong guess.** A code that was cut for racks which no longer held it was first taken to have lost a home. A model tester then retired a whole rack and added one node, and 2+2 became two copies.
 

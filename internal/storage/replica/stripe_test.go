@@ -352,3 +352,17 @@ func TestAReadGoesRoundASilentHolderThoughItsAllowanceIsSpent(t *testing.T) {
 		}
 	})
 }
+
+//proves:salvage-whole-sum
+func TestNothingIsSalvagedFromAWrongFileThatIsNotYetShunned(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		c, data := newCluster(t, 2), bytes.Repeat([]byte{1}, 400)
+		p, err := c.stores[0].Write(c.ctx, segment.Job, NewName(1), Blob(400), data, Target{})
+		c.must(err)
+		p.Copies = p.Copies[:1]
+		c.must(c.stores[0].Overwrite(c.ctx, p.Copies[0], make([]byte, 400)))
+		if kept, err := c.stores[0].Salvage(c.ctx, segment.Job, p, data); err != nil || len(kept) > 0 {
+			t.Errorf("the salvage keeps %v: %v", kept, err)
+		}
+	})
+}

@@ -86,12 +86,36 @@ func (rw *Rewriter) freeSpares(ctx context.Context, marked *marks) error {
 		end = ""
 	}
 	return marked.eachMarked(ctx, version.SparePrefix, end, "the old copies of a sealed recording can't be freed yet", func(ctx context.Context, ref signal.Ref) error {
+		if crowded == (crowding{}) {
+			if err := rw.unlessSpareOutlivesRack(ctx, ref); err != nil {
+				return rw.unlessPurged(ctx, ref, err)
+			}
+		}
 		err := rw.freeSpare(ctx, ref, upkeep.Owners{})
 		if errors.Is(err, errUnproven) && crowded != (crowding{}) {
 			err = rw.yieldSpare(ctx, ref, crowded)
 		}
 		return rw.unlessPurged(ctx, ref, err)
 	})
+}
+
+// errSpareOutlivesRack keeps a spare beyond its week.
+var errSpareOutlivesRack = errors.New("only its old copies would survive the loss of a rack")
+
+// unlessSpareOutlivesRack returns that for a version whose stripes are placed by nodes alone, and whose spare is copies, which lie in different racks.
+func (rw *Rewriter) unlessSpareOutlivesRack(ctx context.Context, ref signal.Ref) error {
+	if !rw.files.Roster().HasRacks() {
+		return nil
+	}
+	v, err := rw.versions.Load(ctx, ref)
+	if err != nil || !v.HasSpare() || !v.IsKept() || rw.versions.RoomForStripes().Parts(v.Code()) {
+		return err
+	}
+	spare, err := rw.versions.Holding(ctx, v.Spare)
+	if err == nil && spare.Code.IsCopies() {
+		return errSpareOutlivesRack
+	}
+	return err
 }
 
 // FreeSparesNow does one round of the janitor's freeing of spares.

@@ -50,7 +50,7 @@ func (m *marks) try(ctx context.Context, e catalog.Entry, warning string, work f
 	if errors.Is(err, errMoving) {
 		return nil
 	} else if err != nil {
-		expected := errors.Is(err, errOpen) || errors.Is(err, version.ErrSpareShared) || errors.Is(err, errDraining)
+		expected := errors.Is(err, errOpen) || errors.Is(err, version.ErrSpareShared) || errors.Is(err, errDraining) || errors.Is(err, errSpareOutlivesRack)
 		if _, failedBefore := m.tried.Swap(e.Key, monotonic.Now()); !failedBefore && !expected && m.warnings.Allow() {
 			slog.Warn(warning, "signal", version.RefIn(e.Key), "error", err)
 		}

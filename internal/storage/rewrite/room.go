@@ -68,8 +68,9 @@ type sealRoom struct {
 	mu sync.Mutex
 	// claimed is the parity of the seals under way.
 	claimed int64
-	// last is that of the last seal to end.
-	last int64
+	// recent is that of the seals which have ended with no long pause, the last of them at ended.
+	recent int64
+	ended  time.Time
 	// excess is the catalog's account as it was at counted, and what this node has begun since.
 	excess  int64
 	counted time.Time
@@ -106,7 +107,8 @@ func (r *sealRoom) claim(c cost) (release func(), _ error) {
 	return func() {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		r.claimed, r.last = r.claimed-c.parity, c.parity
+		r.claimed -= c.parity
+		r.recent, r.ended = r.untold()+c.parity, monotonic.Now()
 	}, nil
 }
 
@@ -169,9 +171,16 @@ func (r *sealRoom) allowsParting(bytes int64) error {
 	outside := int64(len(roster.Sites)) - disks[largest]
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	// The notices of free space lag, so the last of these seals counts as well as those under way.
-	if left := allFree - free[largest] - bytes - r.claimed - r.last; outside > 0 && 2*left/outside < free[largest]/disks[largest] {
+	if left := allFree - free[largest] - bytes - r.claimed - r.untold(); outside > 0 && 2*left/outside < free[largest]/disks[largest] {
 		return errs.Overloaded.Errorf("its stripes can't survive a rack until the nodes outside the largest have more room: add nodes there")
 	}
 	return nil
+}
+
+// untold returns the parity that the disks' notices of free space may not show yet. r.mu is held.
+func (r *sealRoom) untold() int64 {
+	if time.Since(r.ended) > upkeep.CheckPaces*r.versions.Pace {
+		return 0
+	}
+	return r.recent
 }

@@ -210,7 +210,6 @@ func (c chained) falsify(m replica.Member, pages ...int) {
 	c.must(c.stores[0].Files.Overwrite(c.ctx, m.Copy, data))
 }
 
-//proves:salvage-whole-sum+read-shuns-wrong
 //proves:salvage-sources-agree
 //proves:salvage-piece-sum
 func TestSalvageKeepsNoPageFromAFileThatIsShownToBeWrong(t *testing.T) {

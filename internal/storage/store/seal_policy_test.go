@@ -10,6 +10,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 	"github.com/kestrel-ridge/chirpdb/internal/base/memnet"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
@@ -315,5 +316,27 @@ func TestOldStripesLeaveTheLastRoomOfASmallRackToNewRecordings(t *testing.T) {
 		c.must(errors.Join(c.isSealed("x", narrow, false), c.waiting(1)))
 		room.Store(40 << 20)
 		c.soon(func() error { return errIf(c.record("x").Code() == narrow) })
+	})
+}
+
+func TestStripesByNodesKeepTheirSpareForItsRacksUntilItsRoomIsNeeded(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		c := drainedInRacks(t, "aaaaaaaab")
+		c.ingestSmall("x", 4, api.Distribution{})
+		c.must(c.sealing("x", false)(c.ctx))
+		late := map[int]time.Duration{}
+		for node := range c.stores {
+			late[node] = 8 * 24 * time.Hour
+		}
+		c.skewClocks(late)
+		c.must(errors.Join(c.stores[0].FreeSparesNow(c.ctx), c.isSealed("x", narrow, true)))
+
+		c.limitDisks(-1)
+		c.must(c.stores[0].FreeSparesNow(c.ctx))
+		var broken error
+		if !c.record("x").HasSpare() {
+			broken = c.outlivesARack()
+		}
+		knownbug.Expect(t, "While a second rack has too few nodes, a sealed recording survives the first only as long as the disks have room for its spare", broken)
 	})
 }

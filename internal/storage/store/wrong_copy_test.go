@@ -9,6 +9,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 	"github.com/kestrel-ridge/chirpdb/internal/base/memnet"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
@@ -201,5 +202,14 @@ func TestADrainKeepsBothOfTwoCopiesThatDifferInLostAndFound(t *testing.T) {
 		c.must(second(c.stores[0].BringBack(c.ctx, ann, api.BringBackRequest{ID: c.found()["x"].ID, Into: "x"})))
 		c.must(second(c.stores[0].Check(c.ctx, "x")))
 		c.must(c.reads("x", src))
+	})
+}
+
+func TestAReadOfAPartOfAPieceIsRightThoughItsWrongCopyIsUnknown(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		c, src, wrong, _ := withWrongCopy(t, 3)
+		snap, err := c.stores[wrong.Node].Peek(c.ctx, "x")
+		c.must(err)
+		knownbug.Expect(t, "A copy that was written wrongly is served until something finds it", matches(c.ctx, snap, src, snap.Range(0, 100)))
 	})
 }
