@@ -98,3 +98,19 @@ Seven more found 21, none of which lost data or gave wrong samples, but for one 
 | `make sim`, in full | 6577d28 | 28 of 29 shards passed. The other stopped at [a bug](bugs/the-repairer-held-its-lock-for-a-slow-disk.md) that is fixed, so its later cases did not run |
 
 The examples of earlier manuals, the installs and the runs on two cores were not repeated.
+
+## The fixes after 0.5.0
+
+14654981 and b7779b4c ran in turn, three times each, on an otherwise idle machine with 32 AMD EPYC cores: `bench --nodes 4 --pin --under /dev/shm`, which checks each result.
+Each cell has the three runs' medians, in order. The host took processor time from the first pair.
+
+| Work | 14654981 | b7779b4c |
+|---|---|---|
+| `--log2 30`, to voltages | 2.86, 1.63, 1.56 s | 1.85, 1.77, 1.76 s |
+| `--log2 29 --warmups 0 --repeats 1`, the first job | 2.14, 0.99, 0.93 s | 0.98, 0.97, 0.98 s |
+| `--log2 28 --npol 2 --output profile --channels 512 --products 4` | 0.42, 0.41, 0.44 s | 0.41, 0.41, 0.46 s |
+| `--log2 20 --dm 1` | 32, 27, 27 ms | 29, 27, 28 ms |
+
+The large job's median is 8 and 13% slower in the two quiet pairs. Its quickest jobs differ by under 6%, and single jobs range from 1.5 to 3.3 s on either side, so that is neither shown nor ruled out.
+On its path are the look for a recorder's fill (409, 410), a checksum of what a digest is made from, new rules of admission, and a timeline that is stored before the commit (444).
+A recording that has fill is read twice, which was not timed. Nor were separate machines, a crowd, or faults.
