@@ -551,7 +551,7 @@ A model that had written none of them read every change to an existing test, har
 
 | Change | Verdict |
 |---|---|
-| `killedAt`, in `TestASpool` | **Looser.** It waits for the spool's record before it kills, so it no longer shows that the record is saved before a batch or a close is sent. Remove that wait. |
+| `killedAt`, in `TestASpool` | **Looser.** It waits for the spool's record before it kills, so it no longer shows that the record is saved before a batch or a close is sent. **Mended** since: the wait is gone. |
 | `TestARacksRebuildLeavesRoomToWorkUntilItsNodesAreDrained` | It asserted the stall, so its smaller disks are sound. But it is **looser** after the drains, where one row's gain passes. A run left 1 row of 4 with one copy, so require that. |
 | The guard `salvage-whole-sum` | **Looser.** It is proved only together with `read-shuns-wrong`, though it does more than save work. No other guard lost its test. |
 | `wantSpools`, `wantNote`, the spool's full disk | They passed over stray files and false notes, and filled only the checksums' file. **Mended**. |
@@ -575,3 +575,9 @@ These promises are weaker than they were, so their bugs are not wholly fixed:
 | Only small jobs pass one that is due, and only for disk | Brief ones do too, and also for memory. |
 | A fold follows tempo2's phase | Not where a scan runs out of every `DMX` range. |
 | A backup of the catalog has five minutes | Less in a flood of large commits. |
+
+## A batch that is asked for again, on real processes
+
+`TestPromisesHoldThroughEveryFault` failed once: an ingest was resumed 1.6 s into the fault `both-copies`, and sent two batches again that the cluster had on record but could not read.
+[The manual](../docs/promises.md) promises just that. The simulation allowed for it, and the check of real processes did not. Both now share one rule, `wasOutOfReach`: the batch
+must be on record, and two nodes must have been out during the attempt or within 10 s before it. For real processes that is any fault which killed several nodes at once.

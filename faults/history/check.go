@@ -3,6 +3,7 @@ package history
 import (
 	"fmt"
 	"slices"
+	"time"
 	"strings"
 	"time"
 
@@ -82,13 +83,21 @@ func (c *checker) deadlines() {
 	}
 }
 
+// wasOutOfReach reports whether a batch that the cluster had on record was asked for while both its copies may have been away.
+func (c *checker) wasOutOfReach(batch Op) bool {
+	const rejoining = 10 * time.Second // for a node that has returned to serve again
+	return batch.Again && slices.ContainsFunc(c.ops, func(fault Op) bool {
+		return fault.TwoOut && fault.Call <= batch.Return && batch.Call <= fault.Return+rejoining
+	})
+}
+
 // batches holds an ingest to what it has acknowledged: a later attempt is not
 // asked for it again, and a later reader sees at least the unbroken prefix.
 func (c *checker) batches() {
 	acks, begun := map[client.Ref][]Op{}, c.begun()
 	for _, op := range c.good(Batch) {
 		for _, ack := range acks[op.Ref] {
-			if ack.From == op.From && ack.Return < op.Call && !op.Earlier {
+			if ack.From == op.From && ack.Return < op.Call && !op.Earlier && !c.wasOutOfReach(op) {
 				c.broke(Saved, "an acknowledged batch had to be sent again", ack, op)
 			}
 		}

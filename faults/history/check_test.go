@@ -100,6 +100,26 @@ func TestEachWrongReplyBreaksItsPromise(t *testing.T) {
 	}
 }
 
+func TestABatchMayBeAskedForAgainOnlyWhileTwoNodesAreOut(t *testing.T) {
+	for name, c := range map[string]struct {
+		fault            Op
+		onRecord, passes bool
+	}{
+		"two are out":             {Op{Return: time.Minute, TwoOut: true}, true, true},
+		"the batch is forgotten":  {Op{Return: time.Minute, TwoOut: true}, false, false},
+		"one is out":              {Op{Return: time.Minute}, true, false},
+		"two were out long since": {Op{Call: -time.Hour, Return: -time.Minute, TwoOut: true}, true, false},
+		"two are out later":       {Op{Call: time.Second, Return: time.Minute, TwoOut: true}, true, false},
+	} {
+		ops := story()
+		resume := &ops[slices.IndexFunc(ops, func(op Op) bool { return op.Note == "resume" })]
+		resume.Earlier, resume.Again, c.fault.Kind = false, c.onRecord, Fault
+		if found := Violations(append(ops, c.fault)); (len(found) == 0) != c.passes {
+			t.Errorf("%s: found %v", name, found)
+		}
+	}
+}
+
 func TestARecordLoadsAsItWasWritten(t *testing.T) {
 	var file bytes.Buffer
 	log := NewLog(&file)

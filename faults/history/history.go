@@ -61,6 +61,8 @@ type Op struct {
 	Again  bool   `json:"again,omitempty"`
 	Seen   []Seen `json:"seen,omitempty"`
 	Digest uint64 `json:"digest,omitempty"`
+	// TwoOut says that a Fault had at least two nodes down or cut off together.
+	TwoOut bool `json:"two_out,omitempty"`
 	// Against compares a result that was read with the reference for Key.
 	Against *client.Report `json:"against,omitempty"`
 

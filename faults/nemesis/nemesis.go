@@ -149,9 +149,9 @@ func (n *nemesis) inflict(name string) (err error) {
 	n.victim = pick(n, n.roles.Leader, n.roles.Admitter, n.roles.Janitor, pick(n, n.rig.All()...), pick(n, n.rig.All()...))
 	n.note = fmt.Sprintf("%s, aimed at node %d, with %+v", name, n.victim, n.roles)
 	n.work.AwaitJob()
-	began := n.log.Now()
+	began, together := n.log.Now(), n.rig.KilledTogether.Load()
 	err = find(name)(n)
-	n.log.Add(history.Op{Kind: history.Fault, Call: began, State: name, Note: n.note}, nil)
+	n.log.Add(history.Op{Kind: history.Fault, Call: began, State: name, Note: n.note, TwoOut: n.rig.KilledTogether.Load() > together}, nil)
 	return err
 }
 

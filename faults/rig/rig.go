@@ -52,6 +52,8 @@ type Rig struct {
 	subnet    string
 	addresses int // how many have been given out
 	images    int
+	// KilledTogether counts the times that several nodes were killed at once.
+	KilledTogether atomic.Int64
 	listen    [maxNodes]config.Address
 	processes [maxNodes]atomic.Pointer[process]
 	sockets   struct {
@@ -174,6 +176,9 @@ func (r *Rig) SignalMember(signal syscall.Signal, node int) {
 // Kill ends some nodes at once, as a crash would, and waits until they have gone.
 func (r *Rig) Kill(nodes ...int) {
 	r.Signal(syscall.SIGSTOP, nodes...) // so that none outlives another
+	if len(nodes) > 1 {
+		r.KilledTogether.Add(1)
+	}
 	var dying sync.WaitGroup
 	for _, node := range nodes {
 		p := r.processes[node].Swap(nil)

@@ -172,14 +172,14 @@ func (c *cluster) countOut() {
 	}
 }
 
-// excuse allows for a batch that was asked for again while both its copies may have been out of reach.
-func (c *cluster) excuse(ops []history.Op) []history.Op {
-	const rejoining = 10 * time.Second // for a node that has returned to serve again
+// outages returns a Fault for each moment at which two nodes were out together.
+func (c *cluster) outages() (faults []history.Op) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return slices.DeleteFunc(slices.Clone(ops), func(op history.Op) bool {
-		return op.Again && slices.ContainsFunc(c.twoOut, func(at time.Duration) bool { return op.Call-rejoining <= at && at <= op.Return })
-	})
+	for _, at := range c.twoOut {
+		faults = append(faults, history.Op{Kind: history.Fault, Call: at, Return: at, TwoOut: true})
+	}
+	return faults
 }
 
 // boot starts some nodes at one instant. It needs the lock.

@@ -158,6 +158,6 @@ func Run(c Case, dir string, out io.Writer) (o Outcome, err error) {
 	}
 	o.Steps, o.Struck = k.faults.counts, k.faults.struck
 	ops, err := log.Ops()
-	o.Ops = k.excuse(ops)
+	o.Ops = append(k.outages(), ops...)
 	return o, err
 }
