@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 	"strings"
-	"time"
 
 	"github.com/kestrel-ridge/chirpdb/client"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
