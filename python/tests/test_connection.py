@@ -151,6 +151,21 @@ def test_a_fork_waits_for_another_threads_step_of_a_handshake(db, name, monkeypa
     assert os.waitpid(child, 0)[1] == 0
 
 
+def test_the_thread_of_a_handshake_never_ends_beside_a_fork(db, name, monkeypatch):
+    pickled, shakers = pickle.dumps(db.ingest(name, range(100))), set()
+    shake = connection._PatientSocket.do_handshake
+
+    def noted(sock):
+        shakers.add(threading.get_native_id())
+        shake(sock)
+
+    monkeypatch.setattr(connection._PatientSocket, "do_handshake", noted)
+    for _ in range(20):
+        pickle.loads(pickled)[:10]
+    assert shakers
+    assert shakers <= set(map(int, os.listdir("/proc/self/task")))
+
+
 def test_a_slow_answer_is_waited_for_while_the_node_lives(db, cluster, name, noise, monkeypatch):
     stored = db.ingest(name, noise(1 << 21))
     probes = []

@@ -10,7 +10,6 @@ import ssl
 import struct
 import sys
 import time
-from _thread import start_new_thread
 from collections import defaultdict, deque
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, closing, contextmanager, suppress
@@ -20,7 +19,7 @@ from queue import Empty, SimpleQueue
 from threading import RLock, Semaphore
 from typing import Any, cast
 
-from . import __version__, errors, founding, hedge
+from . import __version__, errors, founding, hedge, threads
 
 # A node that has been silent this many seconds is asked, on another connection, whether it lives.
 QUIET = 2.0
@@ -307,7 +306,7 @@ class Connections:
                 if (connection := idle.pop()).sock is not None:
                     return connection
                 continue  # the node had closed it
-            start_new_thread(connect, ())
+            threads.start(connect)
             for looks in itertools.count(1):
                 with suppress(Empty):
                     if failure := failures.get(timeout=hedge.LOOK):

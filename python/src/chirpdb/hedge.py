@@ -6,12 +6,11 @@ the witness, a client that is far away or behind a full link would find every no
 
 import math
 import os
-from _thread import start_new_thread
 from collections.abc import Callable, Set
 from contextlib import suppress
 from time import monotonic
 
-from . import errors
+from . import errors, threads
 
 # A call hears nothing for this many seconds before its node is pinged, and the ping is overdue after twice that.
 LOOK = 0.05
@@ -27,7 +26,7 @@ class _Ping:
     def __init__(self, send: Callable[[str], object], address: str) -> None:
         self.address, self.began, self.ended, self.answered = address, monotonic(), math.inf, False
         self.witness: _Ping | None = None
-        start_new_thread(self._run, (send,))
+        threads.start(lambda: self._run(send))
 
     def _run(self, send: Callable[[str], object]) -> None:
         with suppress(errors.Error):

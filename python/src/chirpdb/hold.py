@@ -8,10 +8,10 @@ import selectors
 import socket
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
-from threading import Event, Thread
+from threading import Event
 from typing import NamedTuple
 
-from . import errors
+from . import errors, threads
 from .cluster import READING, Cluster, with_query
 
 # The seconds between two renewals, and the least between two tries at one.
@@ -22,7 +22,7 @@ RENEWAL, RETRY = 5.0, 0.25
 def holding(cluster: Cluster, ref: str) -> Iterator[None]:
     """Hold a version, for reads that say `held`."""
     hold = _Hold(cluster, ref)
-    Thread(target=hold.keep_renewing, daemon=True).start()
+    threads.start(hold.keep_renewing)
     try:
         yield
     finally:

@@ -6,12 +6,13 @@ does the start of a threading.Thread.
 """
 
 import itertools
-from _thread import start_new_thread
 from collections.abc import Callable, Iterable
 from functools import partial
 from queue import SimpleQueue
 from threading import Event, local
 from typing import Any, Self, TypeVar
+
+from . import threads
 
 T = TypeVar("T")
 
@@ -37,7 +38,7 @@ class Workers:
 
     def submit(self, work: Callable[[], T], outcomes: Outcomes[T]) -> None:
         if self._started < self._width:
-            start_new_thread(self._serve, ())
+            threads.start(self._serve)
             self._started += 1
         self._todo.put((work, outcomes))
 
@@ -49,6 +50,7 @@ class Workers:
                 outcomes.put(partial(_same, work()))
             except BaseException as error:
                 outcomes.put(partial(_raise, error))
+        del _own.abandoned
         self._ended.put(None)
 
     def __enter__(self) -> Self:

@@ -5,11 +5,12 @@ import math
 import random
 import time
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from queue import Empty, SimpleQueue
-from threading import Thread
 from typing import Any
 
+from . import threads
 from .connection import WITHDRAWN_PATH, Connections, Unreachable, Withdrawn
 from .keep import keep
 
@@ -85,16 +86,16 @@ def _poll(connections: Connections, addresses: list[str]) -> tuple[list[Withdraw
         except Exception as error:
             answers.put((address, error))
 
-    waiting = [Thread(target=ask, args=[address], daemon=True) for address in addresses]
-    for thread in waiting[: FIRST_ASKED - 1]:
-        thread.start()
+    waiting = [partial(ask, address) for address in addresses]
+    for question in waiting[: FIRST_ASKED - 1]:
+        threads.start(question)
     del waiting[: FIRST_ASKED - 1]
     lists: list[Withdrawn] = []
     answered: list[str] = []
     deadline = None
     for _ in addresses:
         if waiting:
-            waiting.pop(0).start()
+            threads.start(waiting.pop(0))
         try:
             address, answer = answers.get(timeout=None if deadline is None else max(0, deadline - time.monotonic()))
         except Empty:
