@@ -54,9 +54,9 @@ type Rig struct {
 	images    int
 	// KilledTogether counts the times that several nodes were killed at once.
 	KilledTogether atomic.Int64
-	listen    [maxNodes]config.Address
-	processes [maxNodes]atomic.Pointer[process]
-	sockets   struct {
+	listen         [maxNodes]config.Address
+	processes      [maxNodes]atomic.Pointer[process]
+	sockets        struct {
 		sync.Mutex
 		owners map[string]int
 		asOf   time.Time // when the look that found them began
