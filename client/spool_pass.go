@@ -209,23 +209,27 @@ func (p *spoolPass) checkSignal(ctx context.Context) error {
 }
 
 // mayFollowNamesake reports whether an append that was left, and never saw its signal, would now go to a later one of that name.
-// One that names a project is held to that, and one that waited behind a first scan is for that scan's signal.
+// One that names a project is held to that, and one that waited behind a first scan is held to that scan's.
 func (s *spooled) mayFollowNamesake(ctx context.Context, c *Client) (bool, error) {
-	if !s.adopted || s.tentative || s.Options.Project != "" || s.BehindFirst || s.Skip > 0 {
+	if !s.adopted || s.tentative || s.Options.Project != "" || s.Skip > 0 {
 		return false, nil
 	}
 	info, err := c.Info(ctx, s.Name)
-	first, _, _ := strings.Cut(info.ID, ":") // an ID begins with the signal's first version
-	if err == nil && first != (Ref{Name: s.Name, Version: 1}).String() {
-		info, err = c.Info(ctx, first)
-		if err == nil {
-			return info.Created.After(intake.Began(s.Dir())), nil
-		}
-	}
-	if errors.Is(err, errs.Unavailable) || ctx.Err() != nil {
+	if errors.Is(err, errs.NotFound) || errors.Is(err, errs.Denied) { // the append itself says so
+		return false, nil
+	} else if err != nil {
 		return false, err
 	}
-	return false, nil
+	first, _, _ := strings.Cut(info.ID, ":") // an ID begins with the signal's first version
+	if first == (Ref{Name: s.Name, Version: 1}).String() || s.BehindFirst != nil && !s.BehindFirst.asksOtherThan(info.Owner, info.Access) {
+		return false, nil
+	}
+	for v, err := range c.List(ctx, ListRequest{Name: s.Name, Versions: true}) {
+		if err != nil || !v.Created.After(intake.Began(s.Dir())) {
+			return false, err
+		}
+	}
+	return true, nil
 }
 
 func (p *spoolPass) open(ctx context.Context, label string) (_ *Recording, err error) {

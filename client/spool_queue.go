@@ -36,9 +36,15 @@ type place struct {
 
 func (e entry) place() place { return place{e.Ref.Version == 0, e.dir} }
 
-// beginsSignal reports whether a spool is to be a signal's first scan, or follows one that is.
-func (e entry) beginsSignal() bool {
-	return e.unreadable == nil && e.state() == queued && (!e.Options.Append || e.BehindFirst)
+// firstScan returns the options of the scan that is to begin a signal, if the spool is that scan or waits behind it.
+func (e entry) firstScan() *IngestOptions {
+	switch {
+	case e.unreadable != nil || e.state() != queued:
+		return nil
+	case e.Options.Append:
+		return e.BehindFirst
+	}
+	return &e.Options
 }
 
 func (p place) compare(other place) int {
@@ -103,8 +109,10 @@ type queue struct {
 	empty bool
 	// passed has the spools that have had their turn, and awaited those that have been waited for.
 	passed, awaited map[string]bool
-	last            SignalInfo
-	failures        error
+	// first is the firstScan of the earliest spool that has had one.
+	first    *IngestOptions
+	last     SignalInfo
+	failures error
 }
 
 func (in *pipeIngest) newQueue(empty bool) *queue {
@@ -130,10 +138,13 @@ func (q *queue) clear(ctx context.Context) error {
 		if len(before) == 0 {
 			break
 		}
-		if !q.empty && slices.ContainsFunc(before, entry.beginsSignal) {
-			q.own.apply(event{kind: behindFirst})
+		for _, e := range before {
+			if first := e.firstScan(); first != nil && !q.empty {
+				q.own.apply(event{kind: behindFirst, first: first})
+			}
 		}
 		e := before[0]
+		q.first = cmp.Or(q.first, e.firstScan())
 		err := q.take(ctx, e, all)
 		if !errors.Is(err, intake.ErrBusy) {
 			if err != nil {
@@ -202,6 +213,9 @@ func (q *queue) take(ctx context.Context, e entry, all []entry) error {
 		return nil
 	}
 	s.Cluster, s.User = q.own.Cluster, q.own.User
+	if s.state() == queued && s.Options.Append { // its own command may not have looked ahead
+		s.apply(event{kind: behindFirst, first: q.first})
+	}
 	s.apply(event{kind: takenUp})
 	info, act := SignalInfo{}, deleteAll
 	if s.Samples > 0 || s.Status().End > 0 {

@@ -47,8 +47,8 @@ type spoolRecord struct {
 	Signal string `json:"signal,omitempty"`
 	Near   Ref    `json:"near,omitzero"`
 
-	// BehindFirst says that an append began while the scan that was to begin its signal still waited.
-	BehindFirst bool `json:"behind_first,omitempty"`
+	// BehindFirst has the options of the scan that was to begin an append's signal, if that still waited when the append began.
+	BehindFirst *IngestOptions `json:"first_scan,omitempty"`
 
 	// The recording is the pipe's bytes from Origin on, which is where Mark and Barren count from.
 	// If the pipe goes on with something else, it ends at Stop, for the reason Broken. That is empty if all the rest is lost.

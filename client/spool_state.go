@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -49,6 +50,7 @@ type event struct {
 	ref     Ref              // of opened and found
 	signal  string           // likewise
 	access  Access           // of restricted
+	first   *IngestOptions   // of behindFirst
 	mark    format.Mark      // of opened and confirmed
 	barren  intake.Stretches // of passed
 	threads []int            // likewise
@@ -148,7 +150,7 @@ func (r spoolRecord) decide(e event) (spoolRecord, action) {
 			r.Mark = e.mark
 		}
 	case behindFirst:
-		r.BehindFirst = true
+		r.BehindFirst = cmp.Or(r.BehindFirst, e.first)
 	case confirmed:
 		if e.mark.Sample > r.Mark.Sample {
 			r.Mark, r.Barren = e.mark, r.Barren.Without(intake.Stretches{{To: e.mark.From}})
@@ -254,6 +256,9 @@ func (r spoolRecord) replaying(original spoolRecord) spoolRecord {
 	if original.Skip > 0 && r.Asked == nil {
 		r.Asked = new(r.Options)
 		r.Options, r.UnknownOrigin, r.Skip, r.Signal, r.Near = original.Options, original.UnknownOrigin, original.Skip, original.Signal, original.Near
+		if r.Asked.Project != "" { // so that the rest is refused if the signal has other readers
+			r.Options.Access, r.Options.NeverPublic = r.Asked.Access, r.Asked.NeverPublic
+		}
 	}
 	if original.state() == queued && r.Options.Project == "" && original.Options.Project != "" {
 		r.Options.Access = original.Options.Access

@@ -248,3 +248,11 @@ func TestNoTwoSpoolsWaitForEachOther(t *testing.T) {
 		}
 	}
 }
+
+func TestAReplayOfAClosedScanKeepsTheProjectThatItNames(t *testing.T) {
+	closed := spoolRecord{Skip: 1000, Signal: "scan@1", Options: IngestOptions{Append: true}}
+	replay := spoolRecord{Options: IngestOptions{Access: Access{Project: "p1"}}}.replaying(closed)
+	if o := replay.Options; o.Project != "p1" || !o.Append || replay.Skip != closed.Skip {
+		t.Errorf("it goes on from sample %d with %+v", replay.Skip, o)
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
@@ -91,6 +92,36 @@ func TestASpoolThatIsGivenAsAFile(t *testing.T) {
 		r.start(r.Dir).end(false, "has been used again")
 		r.command("ingest", r.name, r.spool(), "--append", "--cluster", r.Dir).end(false, "is left as it is")
 		r.wantStored(r.name, 2)
+	})
+	run("is_not_sent_to_a_namesake_whose_first_version_is_dropped", func(r recorder) {
+		r.run(true, "ingest", r.name, "scan.dada", "--project", api.OwnerOnly)
+		r.killedInAnOutage(r.later(2), "--append")
+		r.run(true, "drop", r.name)
+		r.run(true, "ingest", r.name, "scan.dada")
+		r.command("ingest", r.name, "-", "--append", "--cluster", r.Dir, "--spool", r.t.TempDir()).write(r.later(1)).end(true, "")
+		r.run(true, "drop", r.name+"@2")
+		r.start(r.Dir).end(false, "has been used again")
+	})
+	run("is_not_sent_to_a_namesake_of_the_first_scan_that_it_waited_behind", func(r recorder) {
+		dir, back := r.away()
+		first := r.start(dir, "--project", api.OwnerOnly).write(r.scan).await("until the cluster takes them")
+		r.start(dir, "--append").write(r.later(1)).await("waiting for the command").kill(syscall.SIGTERM, "")
+		back.Store(true)
+		first.end(true, "")
+		r.run(true, "drop", r.name)
+		r.run(true, "ingest", r.name, "scan.dada")
+		r.start(r.Dir).end(false, "has been used again")
+	})
+	run("follows_a_first_scan_though_its_record_does_not_say_so", func(r recorder) {
+		r.run(true, "ingest", r.name, "scan.dada")
+		r.run(true, "drop", r.name)
+		r.killedInAnOutage(r.scan)
+		first, aside := r.spool(), filepath.Join(r.t.TempDir(), "aside")
+		succeed(r.t, os.Rename(first, aside))
+		r.killedInAnOutage(r.later(1), "--append")
+		succeed(r.t, os.Rename(aside, first))
+		r.start(r.Dir).end(true, "")
+		r.wantNight(2)
 	})
 	run("follows_the_first_scan_of_a_name_that_was_used_before", func(r recorder) {
 		r.run(true, "ingest", r.name, "scan.dada")
