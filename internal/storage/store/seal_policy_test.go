@@ -340,3 +340,31 @@ func TestStripesByNodesKeepTheirSpareForItsRacksUntilItsRoomIsNeeded(t *testing.
 		knownbug.Expect(t, "While a second rack has too few nodes, a sealed recording survives the first only as long as the disks have room for its spare", broken)
 	})
 }
+
+func TestARecordingIsSealedThoughASmallSecondRackIsFull(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		c := drainedInRacks(t, "aaaaaaaabb")
+		c.ingestSmall("x", 8, api.Distribution{})
+		var room atomic.Int64
+		c.open = func(id int) segment.Disk {
+			if id/perNode < 8 {
+				return cramped{Disk: c.disks[id], holds: func() int64 { return 40 << 20 }}
+			}
+			return cramped{Disk: c.disks[id], holds: room.Load}
+		}
+		for node := range c.stores {
+			c.boot(node)
+		}
+		sealWith := func(bytes int64) error {
+			room.Store(bytes)
+			for range 2 { // so that each node has heard the others
+				c.watchDisks()
+				time.Sleep(testPace)
+			}
+			return c.sealing("x", false)(c.ctx)
+		}
+		broken := sealWith(-1)
+		c.must(sealWith(40 << 20)) // so it lacked nothing but that room
+		knownbug.Expect(t, "A small second rack can fill up, and then no recording is sealed", broken)
+	})
+}
