@@ -144,6 +144,8 @@ func (t *sending) classifyAppend(ctx context.Context, m Meta, refusal event) eve
 	hasGap := m.Start != (Time{}) && m.Start.Sub(info.Start.AddSamples(info.Samples, info.Rate)) > 0
 	mayGrow := hasGap && errors.Is(refusal.cause, errs.Invalid)
 	switch {
+	case slices.ContainsFunc(t.twins, func(other *twin) bool { return other.original && other.Ref == info.Ref() }):
+		// The version is its original's, which it would have joined if its terms and format were the same.
 	case info.Open:
 		if t.seen != before { // it is not stuck
 			t.since = time.Now()

@@ -21,6 +21,7 @@ type dadaReader struct {
 	searched     int64          // how far a pipe has been searched for headers
 	surveyed     int64          // the byte of the input up to which a pipe has been surveyed
 	clear        intake.Stretch // bytes ahead that are known to have no header
+	pipeEnd      int64          // 0 until a search ahead has come to it
 }
 
 func openDADA(r *Recording) (sampleReader, error) {

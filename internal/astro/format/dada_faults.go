@@ -15,7 +15,7 @@ import (
 
 const (
 	// dadaLookAhead is how far a live pipe may be read ahead, to see whether its next header bears out where some samples belong.
-	dadaLookAhead = 256 << 20
+	dadaLookAhead = maxPipeLookAhead
 	// mostBadHeaders is how many in a row are passed. After more, the pipe is taken to go on with another observation.
 	mostBadHeaders = 3
 )
@@ -118,7 +118,13 @@ func (d *dadaReader) missedHeader(from, to int64) (int64, error) {
 		// The next file then lies where a whole number of such files would put it, and sooner than these bytes would.
 		ahead := next.offset - d.origin - last.offset
 		overruns := found && at < next.start-next.headerSize && ahead > 0 && ahead%(at-last.start) == 0 && ahead < next.start-next.headerSize-last.start
-		if err != nil || blank || overruns || borneOut && whole && (!found || at < next.start-next.headerSize) {
+		// Or just one more such file comes before the next header, or before the pipe's end.
+		end := d.pipeEnd
+		if found {
+			end = next.start - next.headerSize
+		}
+		near := whole && at < end && end <= places[0]+reach
+		if err != nil || overruns || near && (blank || borneOut && end-at == last.headerSize+at-last.start) {
 			return at, err
 		}
 	}
@@ -173,6 +179,7 @@ func (d *dadaReader) headerAhead(from, to int64) (_ dadaFile, found bool, _ erro
 			return next, err == nil && at < to, nil
 		}
 		if ahead.ended && ahead.size <= d.clear.To+pageBytes {
+			d.pipeEnd = ahead.size
 			break
 		}
 		ahead.release(d.clear.To)

@@ -113,7 +113,7 @@ func (d *dadaReader) mark(m *Mark) {
 func (d *dadaReader) resume(m Mark) error {
 	f := d.files[0]
 	d.files, d.lost, d.searched, d.surveyed = nil, m.DADA.Lost, m.DADA.Searched, m.DADA.Searched
-	d.survey, d.clear = d.survey.resumed(m.Survey), intake.Stretch{}
+	d.survey, d.clear, d.pipeEnd = d.survey.resumed(m.Survey), intake.Stretch{}, 0
 	for _, place := range m.DADA.Files {
 		f.start, f.stop, f.offset, f.stated = place.Start, place.Stop, place.Offset, place.Size
 		d.files = append(d.files, f)

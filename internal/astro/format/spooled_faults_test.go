@@ -172,6 +172,36 @@ func TestMisnumberedFramesAreLeftOutUnlessTheyShowAWrongRate(t *testing.T) {
 	}
 }
 
+func TestAPipedDADAFileMayBeLongerThanItsFileSize(t *testing.T) {
+	const unit = 300_000
+	one := codes{channels: 1, pols: 1, dims: 2, bits: 8}
+	samples := noiseBytes(1, 5*unit)
+	clear(samples[unit:][:4096]) // a lost packet, just where a header might be
+	for _, ends := range [][]int{{1, 4, 5}, {1, 5}, {5}} {
+		var content []byte
+		from := 0
+		for _, end := range ends {
+			k := one.dadaKeys().with(keys{"ENCODING": "TWOSCOMPLEMENT", "FILE_SIZE": unit, "OBS_OFFSET": from})
+			content, from = append(content, dadaBytes(k, samples[from:end*unit])...), end*unit
+		}
+		if s := (&spooledPipe{content: content}).mustRead(t, 1<<16); !bytes.Equal(s.rows[0], samples) || len(s.gaps) > 0 {
+			t.Errorf("files that end at %v give %d bytes, with the gaps %v", ends, len(s.rows[0]), s.gaps)
+		}
+	}
+}
+
+func TestARunThatIsMisdatedForLongerThanTheSlack(t *testing.T) {
+	l := framings()["VDIF"].layOut()
+	for number := range l.units {
+		l.add(number, number+map[bool]int{true: 800}[100 <= number && number < 500])
+	}
+	var broken error
+	if beyond := len(l.mustRead(t, 1<<19).rows[0]) - len(l.samples); beyond > 0 {
+		broken = fmt.Errorf("%d bytes are stored after the scan's true end", beyond)
+	}
+	knownbug.Expect(t, "A long stretch of a pipe that is misdated is stored at its false time", broken)
+}
+
 func TestWhatALostDADAHeaderStillCosts(t *testing.T) {
 	one := codes{channels: 1, pols: 1, dims: 2, bits: 8}
 	samples := noiseBytes(1, 200_000)
