@@ -63,5 +63,6 @@ without progress, unless it has bytes only in memory, and its spool keeps its pl
 
 - A time that is too high in a pipe's last file, block or frames looks like a loss before it. So does a frame that is misdated onto one that was lost.
 - A misdated run of over 8 MiB, of over 3 to 8 GUPPI blocks, or of a DADA file of over 1 GiB, is stored at its false time. The pipe then breaks where the time comes back, and the command fails.
+- A repeat of that length looks like a clock that has stepped back. So it breaks the pipe too, where 0.5.0 passed over it.
 - A last DADA header that a power cut has made zeros, in a pipe with no `FILE_SIZE`, looks like lost samples. Refusing every such spool would strand each single file that has a hole.
 - Scans that have no directory are ordered by locks of the kernel, so only on Linux, and only if they share their credentials' directory.

@@ -7,3 +7,4 @@
 - **Cost.** After a lost GUPPI block, the reader looks 3 to 8 blocks ahead. A time that is too high in a pipe's last file, block or frames can't be told from a loss, and is believed.
 - **Wrong guesses.** One chunk's median, and one block of look-ahead, passed the scripts. A tester beat both with a run of two.
 - **Tests.** `TestASpooledPipeStoresAllThatIsSoundAndKeepsTheRest`, `TestAShortRunThatIsDatedAheadDisplacesNothing`, `TestAGUPPIBlockThatJumpsAloneIsLeftOutOfAFileToo`.
+- **What a second tester found in the fix.** Two blocks that came five late made the five before them look misdated. Blocks that then step over that run now show that it was sound: `TestGUPPIBlocksThatComeLateCostNoOthers`.

@@ -116,7 +116,7 @@ func (g *guppiReader) jumpsAlone(b guppiBlock, later []guppiBlock, previous, ind
 	indices, next, err := g.indicesAfter(b, later, g.witnesses())
 	latest := index
 	for i, other := range indices {
-		stays := i == 0 || i+1 < len(indices) && other < indices[i+1] && indices[i+1] <= latest
+		stays := i == 0 || i+1 < len(indices) && other < indices[i+1] && indices[i+1] <= latest && !skips(indices[i:], index, latest)
 		if previous < other && other < index+int64(i) && other < latest && stays && (other < index || other == previous+int64(i)+2) {
 			return true, nil
 		}
@@ -128,6 +128,12 @@ func (g *guppiReader) jumpsAlone(b guppiBlock, later []guppiBlock, previous, ind
 	own, err1 := b.peek(b.offset, min(b.size, pieceBytes))
 	other, err2 := b.peek(next[0].offset, min(b.size, pieceBytes))
 	return !bytes.Equal(own, other), cmp.Or(err1, err2)
+}
+
+// skips reports whether some indices step over those from first to last, as they do once late blocks have come.
+func skips(indices []int64, first, last int64) bool {
+	i := slices.IndexFunc(indices, func(index int64) bool { return index >= first })
+	return i >= 0 && indices[i] == last+1
 }
 
 func (g *guppiReader) leaveOutMisdated(b guppiBlock) {

@@ -172,6 +172,16 @@ func TestMisnumberedFramesAreLeftOutUnlessTheyShowAWrongRate(t *testing.T) {
 	}
 }
 
+func TestGUPPIBlocksThatComeLateCostNoOthers(t *testing.T) {
+	l := framings()["GUPPI"].layOut()
+	for _, number := range []int{0, 1, 2, 3, 6, 7, 8, 9, 10, 4, 5, 11, 12, 13} {
+		l.add(number, number)
+	}
+	if l.mustRead(t, 1<<19); !slices.Equal(l.check(t), []int{4, 5}) {
+		t.Errorf("it lacks %v", l.check(t))
+	}
+}
+
 func TestAPipedDADAFileMayBeLongerThanItsFileSize(t *testing.T) {
 	const unit = 300_000
 	one := codes{channels: 1, pols: 1, dims: 2, bits: 8}
