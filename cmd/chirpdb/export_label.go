@@ -9,6 +9,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/kestrel-ridge/chirpdb/client"
 	"github.com/kestrel-ridge/chirpdb/internal/api"
@@ -41,7 +42,12 @@ func (o *exportOptions) exportLabel(ctx context.Context, c *client.Client) error
 	exports := []written{}
 	for i, s := range found {
 		path := strings.ReplaceAll(o.path, api.InputName, s.Name)
-		if i+1 < len(found) && found[i+1].Name == s.Name || isOfNamesake(ctx, c, path, &s, sourcesOf) {
+		versioned := i+1 < len(found) && found[i+1].Name == s.Name
+		if !versioned && isOfAnotherObservation(ctx, c, path, &s, sourcesOf) {
+			fmt.Fprintf(os.Stderr, "note: %s may be of an earlier observation, and is kept\n", path)
+			versioned = true
+		}
+		if versioned {
 			path = strings.ReplaceAll(o.path, api.InputName, s.Ref().String()) // no signal's name has an @
 		}
 		made, err := o.exportOne(ctx, c, s.Ref().String(), path)
@@ -88,25 +94,37 @@ func checkNoneCame(ctx context.Context, c *client.Client, label string, listed [
 	return nil
 }
 
-// isOfNamesake reports whether a file that a result would replace may be the only copy of another observation's result.
-// It may if another signal had the name of the result's input before, and the file is older than that input.
-func isOfNamesake(ctx context.Context, c *client.Client, path string, result *client.Signal, sourcesOf func(client.Ref) string) bool {
+// isOfAnotherObservation reports whether a file that a result would replace may be the only copy of another observation's result.
+// The file is taken to be of the version that was its name's latest when it was written.
+func isOfAnotherObservation(ctx context.Context, c *client.Client, path string, result *client.Signal, sourcesOf func(client.Ref) string) bool {
 	file, err := os.Stat(path)
 	if err != nil || !file.Mode().IsRegular() || result.Version == 1 || file.ModTime().After(result.Created) {
 		return false
 	}
-	for id := range strings.FieldsSeq(sourcesOf(result.Ref())) {
-		text, _, _ := strings.Cut(id, ":")
+	sources := sourcesOf(result.Ref())
+	if earlier := latestAt(ctx, c, result.Name, file.ModTime()); earlier.Version != 0 {
+		return sources == "" || sourcesOf(earlier) != sources
+	}
+	// That version is gone. It had the same input only if it was named for it, and no other signal has had that name.
+	return !strings.Contains(result.Name, result.Made.Input.Name) || sources == "" || slices.ContainsFunc(strings.Fields(sources), func(id string) bool {
+		text, _, _ := strings.Cut(id, ":") // an ID begins with the signal's first version
 		first, err := signal.ParseRef(text)
-		if err != nil || first.Version == 1 {
-			continue
-		}
-		if source, err := describeKept(ctx, c, first); err != nil || source.Name == "" || file.ModTime().Before(source.Created) {
-			fmt.Fprintf(os.Stderr, "note: %s may be of an earlier signal called %s, and is kept\n", path, first.Name)
-			return true
+		return err != nil || first.Version > 1
+	})
+}
+
+// latestAt returns the last version of a name that was made before some time. It gives none if that may have been deleted, or can't be listed.
+func latestAt(ctx context.Context, c *client.Client, name string, at time.Time) (latest client.Ref) {
+	for v, err := range c.List(ctx, client.ListRequest{Name: name, Versions: true}) {
+		if err != nil {
+			break
+		} else if v.Created.Before(at) {
+			latest = v.Ref()
+		} else if v.Version == latest.Version+1 {
+			return latest
 		}
 	}
-	return false
+	return client.Ref{}
 }
 
 // replacedResult is one that an export leaves out.

@@ -6,3 +6,4 @@
 - **Fix.** The key depends on the input too. A try that has lost it to a rival is not counted, and is repeated after a pause.
 - **Cost.** None.
 - **Test.** `TestIfStaleAtOnceForOneNameAndInputAllGetThrough`.
+- **It came back in SQL,** where a later fix's "overtaken" was not tried again as HTTP's clients do, and was reported as in doubt. A tester found that. `TestSessionsThatRenewCutOutsOfOneNameAllGetThrough` shows it.

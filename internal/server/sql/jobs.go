@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 	"github.com/kestrel-ridge/chirpdb/internal/server/sql/pg"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/access"
@@ -135,9 +136,15 @@ func (s *Session) submit(ctx context.Context, request api.JobRequest) (api.Job, 
 	lasting, stop := context.WithTimeout(context.WithoutCancel(ctx), tidyLimit)
 	defer stop()
 	job, err := s.Jobs.Submit(lasting, s.caller, request)
+	if errors.Is(err, catalog.ErrOvertaken) {
+		err = s.inTurn(lasting, func(now context.Context) (err error) {
+			job, err = s.Jobs.Submit(now, s.caller, request)
+			return err
+		})
+	}
 	if err == nil {
 		s.block.wrote = true
-	} else if errs.From(err).Kind == errs.Unavailable {
+	} else if errs.From(err).Kind == errs.Unavailable && !errors.Is(err, catalog.ErrOvertaken) {
 		err = pg.InDoubt.Errorf("the job may have been submitted, and is not cancelled (%v): look for it in the view jobs", err)
 	}
 	return job, err
