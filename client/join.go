@@ -11,6 +11,11 @@ func (c *Client) Join(ctx context.Context, name string, members ...string) (Sign
 	return c.describeAnew(ctx, post("/v1/join", api.JoinRequest{Name: name, Members: members}))
 }
 
+// JoinPrivately is Join, but a join under a free name is private to its owner from the first.
+func (c *Client) JoinPrivately(ctx context.Context, name string, members ...string) (SignalInfo, error) {
+	return c.describeAnew(ctx, post("/v1/join", api.JoinRequest{Name: name, Members: members, Private: true}))
+}
+
 // Amend makes a new version of a recording's rows, with its band, rate, start or header put right.
 func (c *Client) Amend(ctx context.Context, r AmendRequest) (SignalInfo, error) {
 	return c.describeAnew(ctx, post("/v1/amend", r))

@@ -9,6 +9,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/kestrel-ridge/chirpdb/client"
 	"github.com/kestrel-ridge/chirpdb/internal/api"
@@ -44,18 +45,38 @@ func loadJoin(ctx context.Context, c *client.Client, path string, o client.LoadO
 	}
 	name, pattern := cmp.Or(o.Name, want.Name), strings.TrimSuffix(strings.TrimSuffix(path, undoneSuffix), joinSuffix)
 	// A join of that name with the same checksum may be an earlier try's.
-	if had, err := c.Info(ctx, name); err == nil && (hasRows(&had.Signal) || had.Checksum != want.Checksum) {
+	had, err := c.Info(ctx, name)
+	taken := err == nil
+	if !taken && !errors.Is(err, errs.NotFound) {
+		return info, err
+	} else if taken && (hasRows(&had.Signal) || had.Checksum != want.Checksum) {
 		return info, errs.Exists.Errorf("signal %s exists: load the join under another name, or drop that first", name)
 	}
 	var members []string
+	var longest client.Access
+	private := hasOwnEmbargo(&want)
 	for _, m := range want.Members {
-		ref, err := loadMember(ctx, c, strings.ReplaceAll(pattern, want.Ref().String(), m.String()), m, o)
+		member, dumped, err := loadMember(ctx, c, strings.ReplaceAll(pattern, want.Ref().String(), m.String()), m, o)
 		if err != nil {
 			return info, fmt.Errorf("%s can't be made without its member %s: %w", want.Ref(), m.Ref, err)
 		}
-		members = append(members, ref.String())
+		members, private = append(members, member.Ref().String()), private || isStricter(dumped, member.Access)
+		if member.Outlasts(longest) {
+			longest = member.Access
+		}
 	}
-	if info, err = c.Join(ctx, name, members...); err == nil && !isAsDumped(&info.Signal, &want) {
+	// The join is never more public than it was, even for a moment. A project here may be another than the dumped one of that name.
+	join := c.Join
+	if private = private || isStricter(want.Access, longest); private {
+		join = c.JoinPrivately
+		fmt.Fprintf(os.Stderr, "note: %s had an embargo of its own, or one that its members here lack, and is private to its owner until they `set` its project\n", name)
+	}
+	if private && taken && !hasOwnEmbargo(&had.Signal) {
+		if _, err := c.Set(ctx, client.SetRequest{Signal: name, Project: new(api.OwnerOnly)}); err != nil {
+			return info, fmt.Errorf("%s exists, but is not yet private: %w", name, err)
+		}
+	}
+	if info, err = join(ctx, name, members...); err == nil && !isAsDumped(&info.Signal, &want) {
 		info, err = c.Amend(ctx, amendmentTo(&want, &info.Signal))
 	}
 	if err != nil {
@@ -63,46 +84,55 @@ func loadJoin(ctx context.Context, c *client.Client, path string, o client.LoadO
 	} else if !isAsDumped(&info.Signal, &want) {
 		return info, errs.Conflict.Errorf("%s has been made, but is not described as %s was: compare the two, and amend it", info.Ref(), want.Ref())
 	}
-	return giveTerms(ctx, c, info, &want, o.Owner)
+	return giveOwner(ctx, c, info, cmp.Or(o.Owner, want.Owner))
+}
+
+func hasOwnEmbargo(v *client.Signal) bool {
+	return slices.ContainsFunc(v.Embargoes, func(e client.Embargo) bool { return strings.HasPrefix(e.Signal, v.Name+"@") })
+}
+
+// isStricter reports whether a dumped embargo still holds, and lasts longer than one here.
+func isStricter(dumped, here client.Access) bool {
+	return !dumped.PublicAt(time.Now()) && dumped.Outlasts(here)
 }
 
 // loadMember returns the version that has a member's samples and description, and loads it if there is none.
-// stem is the name that its dump would have.
-func loadMember(ctx context.Context, c *client.Client, stem string, m client.Member, o client.LoadOptions) (client.Ref, error) {
+// It also returns the access that the member had. stem is the name that its dump would have.
+func loadMember(ctx context.Context, c *client.Client, stem string, m client.Member, o client.LoadOptions) (info client.SignalInfo, dumped client.Access, _ error) {
 	paths := []string{stem, stem + undoneSuffix, stem + joinSuffix, stem + joinSuffix + undoneSuffix}
 	path := paths[max(0, slices.IndexFunc(paths, exists))]
 	want, err := readHead(path)
 	if err != nil {
-		return client.Ref{}, err
+		return info, dumped, err
 	} else if want.Ref() != m.Ref || want.Checksum != m.Checksum {
-		return client.Ref{}, errs.Conflict.Errorf("%s is the dump of other samples", path)
+		return info, dumped, errs.Conflict.Errorf("%s is the dump of other samples", path)
 	}
 	o.Name = fmt.Sprintf("%s.v%d", m.Name, m.Version)
 	for _, name := range []string{m.String(), o.Name, m.Name} {
 		switch had, err := c.Info(ctx, name); {
 		case err == nil && isAsDumped(&had.Signal, &want):
-			return had.Ref(), nil
+			return had, want.Access, nil
 		case err != nil && !errors.Is(err, errs.NotFound):
-			return client.Ref{}, err
+			return info, dumped, err
 		case err != nil && name == m.Name && want.IsJoin(): // or the load of its own file would make it twice
 			o.Name = m.Name
 		}
 	}
 	if want.IsJoin() {
-		info, err := loadJoin(ctx, c, path, o)
-		return info.Ref(), err
+		info, err = loadJoin(ctx, c, path, o)
+		return info, want.Access, err
 	}
 	file, err := os.Open(path)
 	if err != nil {
-		return client.Ref{}, err
+		return info, dumped, err
 	}
 	defer file.Close()
 	bar := newProgress("load " + path)
-	info, err := c.Load(ctx, file, o, bar.Set)
+	info, err = c.Load(ctx, file, o, bar.Set)
 	if bar.Close(); err == nil {
 		fmt.Fprintf(os.Stderr, "note: %s is loaded as %s\n", path, info.Ref())
 	}
-	return info.Ref(), err
+	return info, want.Access, err
 }
 
 // isAsDumped reports whether a version has the samples and the description of a dumped one.
@@ -124,19 +154,9 @@ func amendmentTo(want, join *client.Signal) client.AmendRequest {
 	return r
 }
 
-// giveTerms gives a join to its dumped owner, or to one that is named, if the caller may. A join that had an embargo
-// of its own becomes private to its owner, since a project here may be another than the dumped one of that name.
-func giveTerms(ctx context.Context, c *client.Client, join client.SignalInfo, dumped *client.Signal, owner string) (client.SignalInfo, error) {
-	isOwn := func(name string) func(client.Embargo) bool {
-		return func(e client.Embargo) bool { return strings.HasPrefix(e.Signal, name+"@") }
-	}
-	if slices.ContainsFunc(dumped.Embargoes, isOwn(dumped.Name)) && !slices.ContainsFunc(join.Embargoes, isOwn(join.Name)) {
-		if _, err := c.Set(ctx, client.SetRequest{Signal: join.Name, Project: new(api.OwnerOnly)}); err != nil {
-			return join, fmt.Errorf("%s has been made, but is not yet private: %w", join.Ref(), err)
-		}
-		fmt.Fprintf(os.Stderr, "note: %s had an embargo of its own, and is private to its owner until they `set` its project\n", join.Ref())
-	}
-	if owner = cmp.Or(owner, dumped.Owner); owner != join.Owner {
+// giveOwner gives a join to an owner, if the caller may.
+func giveOwner(ctx context.Context, c *client.Client, join client.SignalInfo, owner string) (client.SignalInfo, error) {
+	if owner != join.Owner {
 		if _, err := c.Set(ctx, client.SetRequest{Signal: join.Name, Owner: owner}); errors.Is(err, errs.Unavailable) {
 			return join, err
 		} else if err != nil {

@@ -1,6 +1,11 @@
 package api
 
-import "github.com/kestrel-ridge/chirpdb/internal/base/signal"
+import (
+	"cmp"
+	"slices"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+)
 
 // ExtractRequest copies a stretch of a recording's original bits into a new recording. It is safe to repeat.
 type ExtractRequest struct {
@@ -43,4 +48,13 @@ func (s *Signal) Amends(was *Signal) {
 	}
 	before := was.Start.Sub(was.Extracted.RecordingStart) * was.Rate / s.Rate
 	s.Extracted, s.PrivateStart = &Extraction{Input: was.Extracted.Input, RecordingStart: s.Start.AddSeconds(-before)}, true
+}
+
+// ExtractionOf returns the mark for a join of some members, which is nil unless one of them has such a mark.
+func ExtractionOf(members []Signal) *Extraction {
+	if !slices.ContainsFunc(members, func(m Signal) bool { return m.Extracted != nil }) {
+		return nil
+	}
+	earliest := slices.MinFunc(members, func(a, b Signal) int { return cmp.Compare(a.RecordingStart().Sub(*b.RecordingStart()), 0) })
+	return &Extraction{RecordingStart: *earliest.RecordingStart()}
 }

@@ -61,6 +61,8 @@ func (s *Signal) CountMembers() {
 type JoinRequest struct {
 	Name    string   `json:"name"`
 	Members []string `json:"members"` // NAME or NAME@VERSION, in any order
+	// Private makes a join under a free name private to its owner from the first.
+	Private bool `json:"private,omitempty"`
 }
 
 // AmendRequest makes a new version of a recording's rows. Zero values leave the description as it is.

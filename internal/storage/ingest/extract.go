@@ -190,12 +190,3 @@ func (in *Ingester) copyBox(ctx context.Context, owner uint64, v *version.Record
 	})
 	return pieces, err
 }
-
-// extractionOf returns the mark for a join of some members, which is nil unless one of them has such a mark.
-func extractionOf(members []api.Signal) *api.Extraction {
-	if !slices.ContainsFunc(members, func(m api.Signal) bool { return m.Extracted != nil }) {
-		return nil
-	}
-	earliest := slices.MinFunc(members, func(a, b api.Signal) int { return cmp.Compare(a.RecordingStart().Sub(*b.RecordingStart()), 0) })
-	return &api.Extraction{RecordingStart: *earliest.RecordingStart()}
-}

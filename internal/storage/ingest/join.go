@@ -51,8 +51,11 @@ func (in *Ingester) Join(ctx context.Context, caller api.Caller, r api.JoinReque
 		if err := cmp.Or(err, terms.CheckSources()); err != nil {
 			return nil, err
 		}
-		join.Embargoes, join.Extracted, join.Coding.Bits = terms.Embargoes, extractionOf(members), max(join.Coding.Bits, widened.Bits)
+		join.Embargoes, join.Extracted, join.Coding.Bits = terms.Embargoes, api.ExtractionOf(members), max(join.Coding.Bits, widened.Bits)
 		join.PrivateStart = terms.PrivateStart
+		if r.Private && latest == nil {
+			join.Project = api.OwnerOnly
+		}
 		if latest != nil && slices.Equal(latest.Members, join.Members) {
 			return &latest.Record, nil // with any amendment since
 		}

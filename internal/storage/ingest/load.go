@@ -117,6 +117,7 @@ func (in *Ingester) BeginLoad(ctx context.Context, caller api.Caller, o api.Load
 			return api.Load{}, err
 		}
 		v.ID, v.Sources, v.Original, v.Embargoes = h.IDs[0], h.IDs[1:], h.Original, h.Signal.Embargoes
+		v.Extracted, v.PrivateStart = h.Signal.Extracted, h.Signal.PrivateStart
 	}
 	if err := in.renameProjects(ctx, &v.Signal, h.Cluster); err != nil {
 		return api.Load{}, err

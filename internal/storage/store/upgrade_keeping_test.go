@@ -9,6 +9,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/knownbug"
 	"github.com/kestrel-ridge/chirpdb/internal/base/memnet"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
@@ -99,5 +100,89 @@ func TestAnUpgradePlacesAnAmendedExtractInItsRecording(t *testing.T) {
 				t.Errorf("the amendment's recording starts at %s, and should at %s", s.Extracted.RecordingStart, right.Extracted.RecordingStart)
 			}
 		}
+	})
+}
+
+func (c *cluster) amendStart(name string) {
+	c.must(second(c.stores[0].Amend(c.ctx, ann, api.AmendRequest{Signal: name, Start: "2030-01-01T00:00:00Z"})))
+}
+
+// misplace gives some versions the start of the recording a, as 0.5.0 did, and returns what they had.
+func (c *cluster) misplace(names ...string) map[string]api.Extraction {
+	right := map[string]api.Extraction{}
+	for _, name := range names {
+		r := c.record(name)
+		right[name] = *r.Extracted
+		r.Extracted, r.PrivateStart = &api.Extraction{Input: r.Extracted.Input, RecordingStart: c.record("a").Start}, false
+		c.commit(r.Put())
+	}
+	return right
+}
+
+// loadMisplaced loads a dump of the amended extract "burst" as 0.5.0 wrote it.
+func (c *cluster) loadMisplaced() func(name string) {
+	head, pieces := c.dumpHere("burst@1")
+	amended := c.record("burst")
+	head.Signal.Version, head.Signal.Meta, head.Signal.Extracted = amended.Version, amended.Meta, c.record("burst@1").Extracted
+	return func(name string) { c.loadWith(ann, api.LoadOptions{Name: name}, head, pieces) }
+}
+
+func TestAnUpgradePlacesWhatWasMadeOfAnAmendedExtract(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3).withProjects().withBands()
+		c.must(c.extracting(ann, "a", "burst", 8, 24)(c.ctx))
+		c.must(c.extracting(ann, "b", "upper", 12, 24)(c.ctx))
+		c.must(c.joining(ann, "both", "burst", "upper")(c.ctx))
+		c.amendStart("both")
+		c.amendStart("burst")
+		c.must(c.extracting(ann, "burst", "inner", 4, 12)(c.ctx))
+		c.must(c.extracting(ann, "inner", "core", 0, 4)(c.ctx))
+		c.must(c.extracting(ann, "both", "across", 4, 12)(c.ctx))
+		c.must(c.joining(ann, "around", "inner")(c.ctx))
+		load := c.loadMisplaced()
+		load("before")
+		right := c.misplace("both", "burst", "inner", "core", "across", "around", "before")
+		right["before"], right["after"] = right["burst"], right["burst"]
+		for range 2 { // as after a crash
+			c.migrateAgain("amended-extracts")
+		}
+		load("after")
+		for name, want := range right {
+			if s := c.peek(name).Signal; *s.Extracted != want || !s.PrivateStart {
+				t.Errorf("the recording of %s starts at %s, and should at %s, privately", name, s.Extracted.RecordingStart, want.RecordingStart)
+			}
+		}
+		for _, name := range []string{"both@1", "burst@1", "upper"} {
+			if r := c.record(name); r.Extracted.RecordingStart != c.record("a").Start || r.PrivateStart {
+				t.Errorf("%s was not amended, but has changed", name)
+			}
+		}
+	})
+}
+
+func TestAnOldDumpOfAnAmendedExtractIsPlacedWithoutItsOriginal(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3).withProjects().withBands()
+		c.must(c.extracting(ann, "a", "burst", 8, 24)(c.ctx))
+		c.amendStart("burst")
+		right, load := *c.record("burst").Extracted, c.loadMisplaced()
+		c.purge("burst")
+		c.awaitPurges()
+		load("loaded")
+		knownbug.Expect(t, "A copy of an extract that 0.5.0 amended can have a wrong `recording_time`", errIf(*c.record("loaded").Extracted != right))
+	})
+}
+
+func TestAPrivateJoinIsPrivateFromItsCommit(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3).withProjects().withBands()
+		c.must(c.setProject(ann, "b", "ann"))
+		for name, members := range map[string][]string{"one": {"a"}, "both": {"a", "b"}} {
+			c.must(second(c.stores[0].Join(c.ctx, ann, api.JoinRequest{Name: name, Members: members, Private: true})))
+		}
+		c.expectReaders(eve, map[string]bool{"a": true, "one": false, "both": false})
+		c.expectReaders(ann, map[string]bool{"one": true, "both": true})
+		c.must(errors.Join(c.setProject(ann, "one", api.NoProject), c.setProject(ann, "both", api.NoProject)))
+		c.expectReaders(eve, map[string]bool{"one": true, "both": false})
 	})
 }

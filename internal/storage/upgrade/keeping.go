@@ -3,11 +3,9 @@ package upgrade
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"strings"
 	"time"
 
-	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/shelf"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
@@ -66,22 +64,4 @@ func (u *Upgrader) readRemakes(ctx context.Context, ids *shelf.Map[bool]) error 
 		}
 	}
 	return nil
-}
-
-// placeAmendedExtracts moves the recording's start in each amendment of an extract's, as an amendment now does.
-func (u *Upgrader) placeAmendedExtracts(ctx context.Context) error {
-	return u.rewrite(ctx, version.RecordPrefix, func(e catalog.Entry) ([]catalog.Op, error) {
-		var r version.Record
-		if err := e.Decode(&r); err != nil || r.Extracted == nil || !r.IsAmendment() {
-			return nil, err
-		}
-		extract, err := u.versions.LoadRecord(ctx, r.Members[0].Ref)
-		if errors.Is(err, errs.NotFound) {
-			return nil, nil
-		} else if err != nil {
-			return nil, err
-		}
-		r.Amends(&extract.Signal)
-		return []catalog.Op{r.Put()}, nil
-	})
 }

@@ -120,6 +120,9 @@ func (u *Upgrader) UpgradeDump(ctx context.Context, h *dump.Head) error {
 			return err
 		}
 	}
+	if err := u.placeDumped(ctx, r); err != nil {
+		return err
+	}
 	h.Signal, h.IDs, h.Original = r.Signal, r.IDs(), r.Original
 	return nil
 }

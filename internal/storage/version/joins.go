@@ -106,7 +106,7 @@ func (s *Store) checkFollows(ctx context.Context, join, member *Record) error {
 }
 
 // PublishJoin commits v, which has its description, members and inherited terms, as the next version of a name.
-// latest is the name's latest version, or nil if it is free.
+// latest is the name's latest version, or nil if it is free. The Access of v is then the new signal's own.
 func (s *Store) PublishJoin(ctx context.Context, caller api.Caller, h Head, latest *Version, v *Record, action string) error {
 	h, err := h.Next(caller)
 	if err != nil {
@@ -118,7 +118,10 @@ func (s *Store) PublishJoin(ctx context.Context, caller api.Caller, h Head, late
 	v.CountMembers()
 	var ops []catalog.Op
 	if latest == nil {
-		ops = v.Begin(h, api.Access{})
+		inherited := v.Embargoes
+		v.Embargoes = nil
+		ops = v.Begin(h, v.Access)
+		v.Embargoes = slices.Concat(v.Embargoes, inherited)
 	} else {
 		v.ID, v.Original, v.Embargoes = latest.ID, latest.Original, slices.Concat(v.Embargoes, latest.Embargoes)
 	}
