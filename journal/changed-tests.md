@@ -547,7 +547,7 @@ A narrower allowance in `expectOnlyForgotten`, for only the files on a node that
 
 ## Changes since 14654981
 
-A model that had written none of them read every change to an existing test, harness or guard, and to the manual, **as far as c2678d5d**. Three are still **looser**. Verdicts come from reading, unless a run is named.
+A model that had written none of them read every change to an existing test, harness or guard, and to the manual, **as far as c2678d5d**. Three were still **looser** then, and their authors have since mended them. Verdicts come from reading, unless a run is named.
 
 | Change | Verdict |
 |---|---|
