@@ -39,7 +39,7 @@ Every one of the seven found bugs in the fixes, and most found regressions. So e
 
 ## Chance failures
 
-`TestEachAlertFiresAndClears` and `test_slow_links.py` each failed once, with a load of 270 on 32 cores. Neither was reproduced, so neither is traced.
+`TestEachAlertFiresAndClears` failed once, with a load of 270 on 32 cores. It was not reproduced, so it is not traced. `test_slow_links.py` failed twice, and [is traced](chance-failures.md).
 `TestChurnOfAChainOfVersions` was the product's fault, `TestPromisesHoldThroughEveryFault` its checker's, and `TestPagesShowOneRevision` starved. `expectOnlyForgotten` is still looser than it should be.
 
 ## Leads

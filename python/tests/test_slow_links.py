@@ -7,12 +7,13 @@ import shutil
 import socket
 import threading
 import time
+from types import SimpleNamespace
 
 import pytest
 from numpy.testing import assert_array_equal
 
 import chirpdb
-from chirpdb import pace
+from chirpdb import hedge, pace
 
 
 class Link:
@@ -69,6 +70,16 @@ def connect_over(cluster, tmp_path):
         yield connect
 
 
+@pytest.fixture
+def no_node_is_silent(monkeypatch):
+    """Answer every ping at once. On a busy machine one node may miss a ping, and a call is then right to leave it."""
+
+    def answered(*_):
+        return SimpleNamespace(answered=True, began=time.monotonic(), ended=time.monotonic())
+
+    monkeypatch.setattr(hedge, "_Ping", answered)
+
+
 @pytest.mark.parametrize("way", ["ingest", "load"])
 def test_a_node_on_a_very_slow_link_is_passed_over(db, connect_over, name, noise, way):
     data, link = noise(1 << 20), Link(100e3)
@@ -82,6 +93,7 @@ def test_a_node_on_a_very_slow_link_is_passed_over(db, connect_over, name, noise
     assert_array_equal(db[name][:, 0, 0], data)
 
 
+@pytest.mark.usefixtures("no_node_is_silent")
 def test_a_client_on_a_slow_link_sends_its_samples_once(connect_over, name, noise, monkeypatch):
     monkeypatch.setattr(pace, "LEAST_LAG", 0.5)  # which every batch exceeds
     data, link = noise(1 << 20), Link(2e6)
@@ -102,6 +114,7 @@ def test_a_node_whose_replies_are_very_slow_is_passed_over(db, connect_over, nam
     assert link.carried < data.nbytes / 8  # its share is a quarter at least
 
 
+@pytest.mark.usefixtures("no_node_is_silent")
 def test_a_client_on_a_slow_link_fetches_its_samples_once(db, connect_over, name, noise, monkeypatch):
     monkeypatch.setattr(pace, "LEAST_LAG", 0.5)  # which every part exceeds
     data, link = noise(1 << 20), Link(2e6, replies=True)
