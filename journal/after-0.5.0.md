@@ -39,6 +39,7 @@ Every one of the seven found bugs in the fixes, and most found regressions. So e
 
 ## Chance failures
 
+**One is open:** [third copies were once missing](bugs/third-copies-missing-after-a-full-disk.md) in the simulation.
 `TestEachAlertFiresAndClears` failed once, with a load of 270 on 32 cores. It was not reproduced, so it is not traced. `test_slow_links.py` failed twice, and [is traced](chance-failures.md).
 `TestChurnOfAChainOfVersions` was the product's fault, `TestPromisesHoldThroughEveryFault` its checker's, and `TestPagesShowOneRevision` starved. `expectOnlyForgotten` is still looser than it should be.
 

@@ -28,7 +28,7 @@ Seeding the nodes' draws would narrow that, but not end it, and was not tried.
 |---|---|---|---|
 | Two runs of three of 14654981, in the race build | `TestChurnOfAChainOfVersions` | The product: [two moves spoiled each other](bugs/moves-spoiled-each-other.md) | Fixed. |
 | One of those, under a load of 300 on 32 cores | `TestPagesShowOneRevision`, in the race build | Starvation. Its commit of 8,192 keys must end within the product's 8 s, and the test takes 1.4 s of a core. Sixteen copies on one core fail the same way. | Nothing: the queue reserves four cores for it. |
-| Runs of af10945e and a583949c, beside other work | Two tests of `test_slow_links.py`, in which a client sent or fetched its samples more than once | The tests. In 16 traced runs beside busy loops, three had calls that left a node whose ping was over 100 ms late, and one of those failed. None left for its pace, which is what they test. The first guess, an unfair relay, showed nothing. | Their pings are now answered at once, and their bound is the same. `test_no_call_leaves_its_node_while_every_node_is_as_slow` holds the rule for slow pings. Real pings over a full link are no longer tested. A transfer that is nearly done on a slow link still starts again if its node misses one ping, which is a lead. |
+| Runs of af10945e and a583949c, beside other work | Two tests of `test_slow_links.py`, in which a client sent or fetched its samples more than once | The tests. In 16 traced runs beside busy loops, three had calls that left a node whose ping was over 100 ms late, and one of those failed. None left for its pace, which is what they test. The first guess, an unfair relay, showed nothing. | Their pings are now answered at once, and their bound is the same. `test_no_call_leaves_its_node_while_every_node_is_as_slow` holds the need for a witness, but no test holds `WITNESS_FACTOR`. A model that had not written the change accepted it: without `LAG_FACTOR` the test of sending fails, though that of fetching does not. Real pings over a full link are no longer tested. A transfer that is nearly done on a slow link still starts again if its node misses one ping, which is a lead. |
 
 **`make repeat`** runs each test that is new or changed since a commit. Half its runs have CI's seed, since that is the one which must pass, and half have drawn ones. A test counts as changed if it uses a changed declaration of its own file. Following helpers across files would repeat nearly every test of the store.
 
